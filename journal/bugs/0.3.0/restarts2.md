@@ -1,7 +1,7 @@
-# restarts2: The retry of a confirmed `;supersede` write is undecidable after a wipe
+# restarts2: The retry of a confirmed superseding write was undecidable after a wipe
 
-- **Found by:** a model tester.
-- **How it shows:** The retry is `retry_undecidable` although the view has the write, and the original is a 422. A regression of c0b13f60.
-- **Cause:** `check_superseded_key` tests `precedes_loss` before it looks for an attempt of the superseding write.
-- **Script:** `fault_tests/restarts/retry_of_confirmed_superseding_write_is_undecidable.py`
-- **Status:** open.
+- **Found by:** A model tester. It is a regression of [clients3](clients3.md).
+- **How it showed:** No request returned a receipt, although the view had the write.
+- **Cause:** `check_superseded_key` tested for a loss before it looked for an earlier attempt of the superseding write.
+- **Fix:** It looks for that attempt first.
+- **Tests:** `a_wiped_device_recognizes_the_retry_of_a_superseding_write`, `fault_tests/restarts/retry_of_confirmed_superseding_write_is_undecidable.py`

@@ -1,7 +1,9 @@
-# restarts3: A failed import on an intact tablet stops confirmation after a power cut
+# restarts3: An old failed import on an intact tablet stopped confirmation after a power cut
 
-- **Found by:** a model tester.
-- **How it shows:** A tablet once refused a truncated bundle. All hubs later reboot, and its hub has lost data. Every hub stays `recovering`, and the intact ones refuse `trust-disk`. A regression of 2479eeee.
-- **Cause:** `ImportNotices::advance` sends the notice of any device without a quorum, and its import state does not end once the chain has passed the bundle.
-- **Script:** `fault_tests/restarts/failed_import_on_tablet_blocks_hubs.py`
-- **Status:** open.
+- **Found by:** A model tester. It is a regression of [storage6](storage6.md).
+- **How it showed:** All three hubs stayed `recovering`, and `trust-disk` was refused.
+- **Cause:** A device without a quorum reported every failed import, also one whose checkpoints it had long had.
+- **Fix:** An intact device sends no notice once its chain is longer than the bundle's.
+- **Limits:** The notice remains if the device has a record of a data loss, or no checkpoint has followed the bundle's. A file of an earlier release states no
+  length, so its imported part stands for it.
+- **Test:** `fault_tests/restarts/failed_import_on_tablet_blocks_hubs.py`

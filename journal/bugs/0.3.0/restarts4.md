@@ -1,7 +1,7 @@
-# restarts4: A repeated write is not reversed after a second wipe or an amendment
+# restarts4: A repeated write is not reversed after a second wipe, or after a decision on its first attempt
 
-- **Found by:** a model tester.
-- **How it shows:** The retry counts twice for ever, flagged, if the device is wiped again before its reload of keys, or if the first attempt was amended.
-- **Cause:** `record_repeated_writes` never pairs two reloaded attempts. `build_reversal` gives up on any decision on the first attempt.
-- **Script:** `fault_tests/restarts/repeated_write_is_not_reversed.py`
-- **Status:** open.
+- **Found by:** A model tester.
+- **How it showed:** The movement counts twice, and its row stays flagged `possible_retry`.
+- **Cause:** `record_repeated_writes` never pairs two reloaded attempts, and `build_reversal` gives up on any decision on the first attempt.
+- **Open:** There was no time to attempt a fix.
+- **Test:** `fault_tests/restarts/repeated_write_is_not_reversed.py`, with and without `--amended`, is an open case.

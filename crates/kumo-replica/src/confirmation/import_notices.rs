@@ -64,7 +64,10 @@ impl ImportNotices {
                 (readiness.is_import_unfinished() && has_lost_data) || importing_device.is_some()
             }
             false => {
-                readiness.is_import_unfinished() && peers.local_status().quorum_distance.is_none()
+                // An intact device whose chain has passed the end of the bundle lacks no checkpoint of it.
+                (readiness.find_required_count())
+                    .is_some_and(|count| has_lost_data || count >= storage.checkpoint_count())
+                    && peers.local_status().quorum_distance.is_none()
             }
         };
         if !is_unfinished && self.notified_links.is_empty() {

@@ -25,6 +25,8 @@ pub(crate) enum RecordKind {
     // The prefixes `t` and `u` belong to `kumo_sync::fleet::table`.
     /// The write that an idempotency key stands for, by the key's hash.
     Idempotency = b'i',
+    /// Present if a write with a superseding key was undecidable, and may therefore be saved elsewhere, by that key.
+    UndecidedSupersedingKey = b'Y',
     /// A reading of the idempotency clock that follows every record of an earlier release.
     IdempotencyClockStart = b'I',
     /// The number of this member's tagged requests that this disk has saved or reloaded.

@@ -36,6 +36,38 @@ fn only_one_of_a_write_and_its_superseding_write_counts_after_a_wipe() {
 }
 
 #[test]
+fn a_wiped_device_recognizes_the_retry_of_a_superseding_write() {
+    let (hub, mut device) = start_pair("6", &[]);
+    let [original, edited] = [40, 45].map(|quantity| build_receive("north", "rice", quantity));
+    let key = format!("{};supersede", issue_key(&device, &original));
+    post_with_key(&device, &key, &edited).expect_ok();
+    device.wait_for_same_view(&hub);
+    wipe_node(&mut device, &hub);
+    wait_until_loss_ends(&device);
+
+    post_with_key(&device, &key, &edited).expect_ok();
+    device.wait_for_same_view(&hub);
+    assert_rice(&hub, 45);
+}
+
+#[test]
+fn the_original_of_an_undecidable_superseding_write_is_undecidable_too() {
+    let (hub, mut device) = start_pair("6", &[]);
+    let [original, edited] = [40, 45].map(|quantity| build_receive("north", "rice", quantity));
+    let key = issue_key(&device, &original);
+    wipe_node(&mut device, &hub);
+    wait_until_loss_ends(&device);
+
+    let response = post_with_key(&device, &format!("{key};supersede"), &edited);
+    response.assert_error(409, "retry_undecidable", "");
+    post_with_key(&device, &key, &original).assert_error(409, "retry_undecidable", "");
+    assert!(device.terminate());
+    device.start(&["--peer", &hub.listen_address]);
+    device.wait_for_same_view(&hub);
+    post_with_key(&device, &key, &original).assert_error(409, "retry_undecidable", "");
+}
+
+#[test]
 fn a_retry_of_an_unconfirmed_attempt_gets_the_receipt_of_that_attempt() {
     let (mut hub, mut device) = start_pair("6", &[]);
     let mut peer = hub.start_member("peer", &["writer"]);

@@ -22,7 +22,10 @@ use kumo_view::{
 
 pub(super) use self::{earlier_attempts::has_earlier_attempt, issued_key::IssuedKey};
 use super::writer::Write;
-use crate::{Idempotency, RequestError, context::storage::ChainStorage};
+use crate::{
+    Idempotency, RequestError,
+    context::{records::RecordKind, storage::ChainStorage},
+};
 
 /// Derives the request of each operation of one write.
 pub(super) enum RequestEncoder {
@@ -52,7 +55,7 @@ impl RequestEncoder {
     /// Prepares `write`, of whose key `storage` has no record. `next_sequence` is the first number that this process
     /// has not issued.
     pub fn new(
-        storage: &ChainStorage,
+        storage: &mut ChainStorage,
         guard: &WriteGuard<'_>,
         write: &Write<'_>,
         next_sequence: u64,
@@ -63,7 +66,7 @@ impl RequestEncoder {
         let member = &guard.writer().key;
         let Some(key) = IssuedKey::decode(&key, member, &body, write.operations.len())? else {
             if let Some(superseded) = IssuedKey::decode_superseded(&key) {
-                check_superseded_key(storage, guard, &superseded, next_sequence)?;
+                check_superseded_key(storage, guard, idempotency, &superseded, next_sequence)?;
             }
             return Ok(Self::Client(ClientKey::new(
                 storage,
@@ -79,6 +82,12 @@ impl RequestEncoder {
             let wide = WideTag::from_hashes(&hash_key(member, &superseding), &body);
             if !earlier_attempts::list_key_uses(storage, guard, wide)?.is_empty() {
                 return Err(RequestError::IdempotencyMismatch);
+            }
+            let record_key = RecordKind::UndecidedSupersedingKey.build_key(&superseding.0);
+            if storage.get_record(&record_key).is_some()
+                && !has_earlier_attempt(storage, guard.view(), member, idempotency)?
+            {
+                return Err(build_undecidable_error(storage, guard, &key));
             }
         }
         Ok(if is_own {
@@ -207,10 +216,11 @@ fn check_key_age(
     }
 }
 
-/// Fails unless the write for which `key` was issued is known not to be saved.
+/// Fails unless the write for which `key` was issued is known not to be saved, or the write with `superseding` is a retry.
 fn check_superseded_key(
-    storage: &ChainStorage,
+    storage: &mut ChainStorage,
     guard: &WriteGuard<'_>,
+    superseding: Idempotency,
     key: &IssuedKey,
     next_sequence: u64,
 ) -> Result<(), RequestError> {
@@ -218,9 +228,19 @@ fn check_superseded_key(
     if request_lookup::is_sequence_used(guard.view(), member, key.series, key.sequences.start)? {
         return Err(RequestError::IdempotencyMismatch);
     }
+    if has_earlier_attempt(storage, guard.view(), member, superseding)? {
+        return Ok(());
+    }
     if (guard.may_lack_own_writes() || key.precedes_loss(storage))
         && !is_key_unused(guard, key, next_sequence)
     {
+        // This may be the retry of a write that only a peer has, so the original must not be saved either.
+        let record_key = RecordKind::UndecidedSupersedingKey.build_key(&superseding.key.0);
+        if storage.get_record(&record_key).is_none()
+            && let Err(error) = storage.put_record(&record_key, Vec::new())
+        {
+            tracing::warn!("cannot record an undecidable superseding key: {error}");
+        }
         return Err(build_undecidable_error(storage, guard, key));
     }
     check_key_age(storage, guard, key, next_sequence)
