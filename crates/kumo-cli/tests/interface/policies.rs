@@ -182,7 +182,7 @@ fn protect_insulin(node: &TestNode, quantity: u64) {
 fn reinstate_default_owner(is_owner_limited: bool) -> [TestNode; 3] {
     let hub = start_hub();
     let mut courier = hub.start_member("courier", &["reader"]);
-    let mut owner = hub.start_member("owner", &["writer", "admin"]);
+    let owner = hub.start_member("owner", &["writer", "admin"]);
     let mut admin = hub.start_member("admin", &["writer", "admin"]);
     if is_owner_limited {
         // The owner is then the site's only device, so its planner grants the unit to nobody.
