@@ -18,7 +18,7 @@ use kumo_view::{Rows, ViewError, Writer};
 
 use self::division::{Division, OwnerPart};
 pub(crate) use self::protection::{
-    ACKNOWLEDGEMENT_NOTE, Obstacle, REMOVAL_NOTE, compute_site_mask, find_obstacle,
+    ACKNOWLEDGEMENT_NOTE, Obstacle, REMOVAL_NOTE, ReplacedLimits, compute_site_mask, find_obstacle,
 };
 pub(crate) use self::requests::{REQUEST_NOTE, plan_request};
 use crate::operation::SiteList;
@@ -122,6 +122,8 @@ struct Policies {
     requested_sites: BTreeMap<String, Vec<u8>>,
     /// The row of each item whose protection has started or ended under version 6.
     protections: BTreeMap<Vec<u8>, ProtectionRow>,
+    /// The earlier site limits of each name whose limit has changed after a protection of existing stock.
+    replaced_limits: BTreeMap<String, ReplacedLimits>,
 }
 
 impl Policies {
@@ -189,6 +191,14 @@ impl Policies {
                 Ok(())
             })?;
         }
+        let prefix = Table::Acknowledgement.encode_key(&[b"", b""]);
+        scan_prefix(rows, &prefix, |key, value| {
+            if key != prefix {
+                let [_, name] = decode_key(key)?;
+                policies.replaced_limits.insert(name, decode_record(value)?);
+            }
+            Ok(())
+        })?;
         Ok(policies)
     }
 
@@ -538,13 +548,31 @@ impl<'a> Planner<'a> {
     /// Returns the first of these groups that has a writer, without the escrow owner: the devices that are limited to
     /// `site`, such hubs, the unlimited devices, and the other hubs. Also returns whether they must request their shares.
     fn list_candidates(&self, site: &[u8]) -> (Vec<&str>, bool) {
+        let members =
+            (self.membership.members()).filter(|member| self.can_draw(&member.name, site));
+        self.select_candidates(
+            site,
+            members.map(|member| {
+                let is_limited = self.policies.member_sites.contains_key(&member.name);
+                (
+                    member.name.as_str(),
+                    is_limited,
+                    member.roles.contains(Role::Confirmer),
+                )
+            }),
+        )
+    }
+
+    /// Like [`Self::list_candidates`], among `writers`. Each has a name, and says whether it is limited and whether it is a hub.
+    fn select_candidates<'b>(
+        &self,
+        site: &[u8],
+        writers: impl IntoIterator<Item = (&'b str, bool, bool)>,
+    ) -> (Vec<&'b str>, bool) {
         let (owner, mut groups) = (self.policies.get_owner(site), <[Vec<&str>; 4]>::default());
-        for member in (self.membership.members()).filter(|member| self.can_draw(&member.name, site))
-        {
-            let is_limited = self.policies.member_sites.contains_key(&member.name);
-            let is_hub = member.roles.contains(Role::Confirmer);
-            if member.name != owner || !is_hub && (is_limited || self.is_owner_at_site(site)) {
-                groups[2 * usize::from(!is_limited) + usize::from(is_hub)].push(&member.name);
+        for (name, is_limited, is_hub) in writers {
+            if name != owner || !is_hub && (is_limited || self.is_owner_at_site(site)) {
+                groups[2 * usize::from(!is_limited) + usize::from(is_hub)].push(name);
             }
         }
         let index = groups.iter().position(|group| !group.is_empty());

@@ -1,11 +1,10 @@
-# shelves2: A protection does not wait for a device that was enrolled after its admin last synchronized
+# shelves2: a protection did not wait for a device that its admin had not seen
 
-- Found by: a model tester.
-- How it shows: an admin's laptop protects an item offline. tablet-1 is enrolled for north, synchronizes and goes
-  offline. The laptop reconnects, and grants 50 to each tablet. tablet-2 issues 50 as `guaranteed`, and tablet-1 issues
-  100.
-- Cause: crates/kumo-ledger/src/escrow/protection.rs `is_unaware` (and `find_former_device`) take `role_start >
-  protection.checkpoint_count` as proof that the device has the protection. rules/protection.rs `record_protection`
-  stores the count that the writer had seen, not the one that confirms the entry.
-- Script: `fault_tests/shelves/late_protection_ignores_new_device.py`
-- Status: open
+A model tester found it.
+
+- **How it showed.** 150 of 100 units were issued.
+- **Cause.** The checkpoint count of the protection's writer was taken for that of its confirmation.
+- **Fix.** The row stores the period of the entry's position. Only a member that is enrolled in a later period is exempt. Acknowledgements belong to a key, so a namesake's does not count.
+- **Tests.** `protection_waits_for_a_device_that_its_writer_had_not_seen` in the ledger tests, and `fault_tests/shelves/late_protection_ignores_new_device.py`.
+- **Cost.** Each new device writes one acknowledgement per protection of existing stock. A first grant also waits for it within that period, and its removal without one flags the rows.
+- **Open.** By reading: the wait ends if such a device is also moved before it acknowledges.

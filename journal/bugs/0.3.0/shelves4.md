@@ -1,10 +1,9 @@
-# shelves4: In a fleet of over 64 unlimited devices, removing the device for which a protection waits flags no row
+# shelves4: removing a requester of shares flagged no row
 
-- Found by: a model tester.
-- How it shows: 66 unlimited devices, of which two have requested north. tablet-1 is offline when a second item becomes
-  protected, so the owner waits. It issues 100 and is removed. tablet-2 gets 50 and issues them. With two devices, the
-  row is flagged.
-- Cause: crates/kumo-ledger/src/escrow/protection.rs `find_former_device` excludes every unlimited device if
-  `list_candidates(site).1`, and does not read its `Table::ShareRequest` row.
-- Script: `fault_tests/shelves/removed_requester_leaves_no_flag.py`
-- Status: open
+A model tester found it.
+
+- **How it showed.** In a fleet of 66 unlimited devices, 150 of 100 units were issued.
+- **Cause.** `find_former_device` did not read the request of a removed device.
+- **Fix.** It reads that request.
+- **Tests.** `removal_of_a_requester_that_lacks_the_protection_flags_the_row` in the ledger tests, and `fault_tests/shelves/removed_requester_leaves_no_flag.py`.
+- **Cost.** None.

@@ -1,10 +1,9 @@
-# shelves5: A change of a site's holders ends the wait for an offline device, with no flag
+# shelves5: a change of a site's holders ended the wait after a protection
 
-- Found by: a model tester.
-- How it shows: the owner waits for the offline tablet-1, which issues 100. An admin moves it to south, and tablet-2
-  gets and issues 100. With `--join`, the tablets are unlimited, and enrolling a tablet that is limited to north has the
-  same effect.
-- Cause: crates/kumo-ledger/src/escrow/protection.rs `find_obstacle` checks only the present holders.
-  `find_former_device` covers a moved device only once it is removed, and by then `FirstGrant` has ended the check.
-- Script: `fault_tests/shelves/changed_holders_end_protection_wait.py`
-- Status: open
+A model tester found it.
+
+- **How it showed.** 200 of 100 units were issued after a move or an enrolment.
+- **Cause.** `find_obstacle` checked only the present holders.
+- **Fix.** It also waits for the holders at the start of the protection. Rules 6 keep each site limit that is replaced after a protection of existing stock.
+- **Tests.** `protection_waits_for_a_device_that_has_stopped_being_a_holder` in the ledger tests, and `fault_tests/shelves/changed_holders_end_protection_wait.py`.
+- **Cost.** One record per changed member and protection, and one more pass over the members until a site's first grant.

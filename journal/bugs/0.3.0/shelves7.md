@@ -1,9 +1,9 @@
-# shelves7: Reversing or lowering a corrected draw adds to its reservation what the draw never took
+# shelves7: reversing a corrected draw inflated its reservation
 
-- Found by: a model tester.
-- How it shows: reserve 100 and draw 50. A merge rejects a batch that draws 40. `conflict.correct` leaves the
-  reservation at 50 instead of 10, and `entry.reverse` then makes it 90.
-- Cause: crates/kumo-ledger/src/rules/decision.rs `repost_movement` calls `repost_reservation` only if `sign < 0`, so a
-  correction draws nothing, and its void returns the whole quantity.
-- Script: `fault_tests/shelves/reversed_conflict_inflates_reservation.py`
-- Status: open
+A model tester found it.
+
+- **How it showed.** A holder could draw 140 on a reservation of 100.
+- **Cause.** `repost_movement` changed the reservation only for a void.
+- **Fix.** A correction draws on the reservation too.
+- **Tests.** `correction_of_a_draw_takes_what_its_reversal_returns` in the ledger tests, and `fault_tests/shelves/reversed_conflict_inflates_reservation.py`.
+- **Cost.** None.

@@ -72,7 +72,8 @@ pub enum Table {
     Site = b'S',
     /// By item: a [`ProtectionRow`].
     Protection = b'U',
-    /// By item and member: the [stamp](ProtectionRow::stamp) of the last protection that the member has received.
+    /// By item and key of a member: the [stamp](ProtectionRow::stamp) of the last protection that it has received.
+    /// Rows with an empty item name have the number of protections, and the site limits that were replaced after each.
     Acknowledgement = b'V',
     /// By [a hash](EndedWaybill::encode_key) of a handoff's name and route: an [`EndedWaybill`].
     EndedWaybill = b'W',

@@ -45,9 +45,18 @@ pub struct ProtectionRow {
     pub checkpoint_count: u64,
     /// Has the bit of each site at which that entry's writer saw stock of the item. It is 0 after an end.
     pub site_mask: u64,
+    /// The period of that entry's position. A member that is enrolled in a later one has the entry.
+    pub period: i64,
+    /// The number of protections of existing stock up to that entry.
+    pub sequence_number: u64,
 }
 
 impl ProtectionRow {
+    /// Returns the name of a member's key in [`Table::Acknowledgement`](super::Table::Acknowledgement).
+    pub(crate) fn format_key_name(name: &str, key: &kumo_log::PublicKey) -> String {
+        format!("{name}/{}", super::compute_key_id(key))
+    }
+
     /// Sites may share a bit. The mask fits in a recorded counter.
     pub(crate) fn compute_site_bit(site: &[u8]) -> u64 {
         1 << (xxhash_rust::xxh3::xxh3_64(site) % u64::from(crate::MAX_QUANTITY.ilog2()))

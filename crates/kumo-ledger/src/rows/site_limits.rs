@@ -88,7 +88,10 @@ impl<'a> SiteLimits<'a> {
         if limit.key_id == SiteLimit::ANY_KEY {
             return limit.sites.map(|sites| sites.0.to_vec());
         }
-        let mut limits = Vec::from_iter(self.iter().filter(|old| old.key_id != limit.key_id));
+        // An invitation may fail, so its limit leaves that of the name to the current key.
+        let mut limits = Vec::from_iter(self.iter().filter(|old| {
+            old.key_id != limit.key_id && (limit.is_initial || old.key_id != SiteLimit::ANY_KEY)
+        }));
         limits.push(limit);
         let mut value = vec![KEY_LIMITS_MARKER];
         for limit in limits {

@@ -397,12 +397,12 @@ impl Executor<'_> {
             for posting in postings.into_iter().flatten() {
                 self.check_repost_order(&[posting], movement, operation, repost);
                 let (delta, sign) = (self.repost_stock(posting, repost), repost.sign);
-                if sign < 0 && posting.nominal_delta < 0 {
+                if sign != 0 && posting.nominal_delta < 0 {
                     self.repost_reservation(
                         movement,
                         &operation.observed,
                         posting.key,
-                        -posting.nominal_delta,
+                        sign * posting.nominal_delta,
                     );
                 }
                 if sign != 0 {

@@ -132,6 +132,9 @@ impl Executor<'_> {
             _ => SiteLimit::ANY_KEY,
         };
         let is_initial = key_id != SiteLimit::ANY_KEY && observed.counter.is_some();
+        if self.has_rules_6() && !is_initial {
+            self.record_replaced_limits(member);
+        }
         let slot = self.resolve_row(Table::MemberSites, &[member]);
         let limits = SiteLimits(self.transaction.get(slot));
         let is_superseded =

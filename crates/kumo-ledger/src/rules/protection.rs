@@ -4,10 +4,13 @@ use kumo_log::codec;
 
 use super::{Executor, Mode};
 use crate::escrow::{
-    ACKNOWLEDGEMENT_NOTE, HOLDER_LOSS_NOTE, LOSS_NOTE, REMOVAL_NOTE, REQUEST_NOTE,
+    ACKNOWLEDGEMENT_NOTE, HOLDER_LOSS_NOTE, LOSS_NOTE, REMOVAL_NOTE, REQUEST_NOTE, ReplacedLimits,
 };
 use crate::operation::{Action, Observed, Operation, Policy};
 use crate::rows::{ProtectionRow, StockKey, Table, compute_key_id};
+
+/// The row of [`Table::Acknowledgement`] with the last [`ProtectionRow::sequence_number`]. No item has an empty name.
+const SEQUENCE_KEY: [&[u8]; 2] = [b"", b""];
 
 impl Executor<'_> {
     /// Whether `operation` is a node's acknowledgement of a protection, its request for shares or its notice of a loss.
@@ -29,11 +32,15 @@ impl Executor<'_> {
     /// Stores a [statement](Self::is_statement), which concerns only its writer.
     pub(super) fn record_statement(&mut self, policy: &Policy<'_>, observed: &Observed) {
         match *policy {
-            Policy::SetItem { item, .. } => self.record_stamp(
-                Table::Acknowledgement,
-                [item, self.writer()],
-                observed.counter,
-            ),
+            Policy::SetItem { item, .. } => {
+                let writer = self.context.writer;
+                let name = ProtectionRow::format_key_name(&writer.name, &writer.key);
+                self.record_stamp(
+                    Table::Acknowledgement,
+                    [item, name.as_bytes()],
+                    observed.counter,
+                );
+            }
             Policy::SetMemberSites { sites, .. } => {
                 let slot = self.resolve_row(Table::ShareRequest, &[self.writer()]);
                 let key_id = compute_key_id(&self.context.writer.key);
@@ -92,13 +99,41 @@ impl Executor<'_> {
 
     /// Records that the protection of `item` starts, with stock at the sites of `site_mask`, or ends with a mask of 0.
     pub(super) fn record_protection(&mut self, item: &[u8], site_mask: u64) {
+        let mut sequence_number = 0;
+        if site_mask != 0 {
+            let slot = self.resolve_row(Table::Acknowledgement, &SEQUENCE_KEY);
+            sequence_number = self.read_record(slot).unwrap_or(0u64) + 1;
+            self.write_record(slot, sequence_number);
+        }
         let row = ProtectionRow {
+            sequence_number,
+            period: self.context.writer.periods.find_period(u64::MAX),
             stamp: self.compute_stamp(),
             checkpoint_count: self.find_checkpoint_count().unwrap_or(u64::MAX),
             site_mask,
         };
         let slot = self.resolve_row(Table::Protection, &[item]);
         self.transaction.put(slot, &codec::encode(&row));
+    }
+
+    /// Keeps the [`Table::MemberSites`] value of `member` before its first change after each protection of existing stock.
+    /// The row has an empty item name, and lists each value with the [`ProtectionRow::sequence_number`] at its change.
+    pub(super) fn record_replaced_limits(&mut self, member: &[u8]) {
+        let Some(sequence_number) = self.find_record::<u64>(Table::Acknowledgement, &SEQUENCE_KEY)
+        else {
+            return;
+        };
+        let slot = self.resolve_row(Table::MemberSites, &[member]);
+        let value = self.transaction.get(slot).map(<[u8]>::to_vec);
+        let slot = self.resolve_row(Table::Acknowledgement, &[b"", member]);
+        let mut records: ReplacedLimits = self.read_record(slot).unwrap_or_default();
+        if records
+            .last()
+            .is_none_or(|record| record.0 != sequence_number)
+        {
+            records.push((sequence_number, value));
+            self.transaction.put(slot, &codec::encode(&records));
+        }
     }
 
     pub(crate) fn find_protection(&mut self, item: &[u8]) -> Option<ProtectionRow> {

@@ -163,3 +163,31 @@ fn guaranteed_issue_of_a_revoked_writer_flags_its_row() {
     view.write("ana", build_decision("conflict.correct", &draw));
     assert_eq!(view.get_state("north").0, 6);
 }
+
+#[test]
+fn correction_of_a_draw_takes_what_its_reversal_returns() {
+    let mut view = View::new().with_stock(200);
+    let build_order = |verb, quantity: u64| {
+        build_stock(verb, json!({"reservation": "order", "quantity": quantity}))
+    };
+    let claim = json!({"type": "task.claim", "task": "deliver"});
+    view.write("ana", build_order("reserve", 100));
+    view.write("ana", build_order("issue", 50));
+    view.write(
+        "ana",
+        json!({"type": "task.create", "task": "deliver", "site": "north", "title": "Deliver"}),
+    );
+    let batch = view.write_offline(
+        "ana",
+        build_batch([build_order("issue", 40), claim.clone()]),
+    );
+    view.write("bo", claim);
+    assert_eq!(view.merge(&batch), "already_claimed");
+    for (decision, expected_quantity) in [("conflict.correct", 10), ("entry.reverse", 50)] {
+        view.write("admin", build_decision(decision, &batch));
+        assert_eq!(
+            view.get_row(["north", "rice", ""]).reserved,
+            expected_quantity
+        );
+    }
+}

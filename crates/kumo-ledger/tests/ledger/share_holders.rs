@@ -1,5 +1,6 @@
 //! Which devices get shares, and when.
 
+use kumo_chain::{Change, Member, Role};
 use kumo_ledger::{Ledger, parse_operation};
 use kumo_view::Application;
 use serde_json::{Value, json};
@@ -226,4 +227,93 @@ fn known_issue_an_offline_writer_without_shares_issues_newly_protected_stock() {
         !are_shares_spent || !is_accepted(&mut offline_view, "visitor"),
         "the units have two spenders"
     );
+}
+
+#[test]
+fn device_that_loses_data_before_its_acknowledgement_flags_the_row() {
+    let mut view = build_camp();
+    view.write("admin", build_protection(true));
+    view.run_planners(&["admin", "ana"]);
+    view.start_periods(1);
+    view.writer_role_start = 1;
+    view.run_planners(&["bo"]);
+    assert!(view.get_row(["north", "rice", ""]).needs_recount());
+}
+
+#[test]
+fn protection_waits_for_a_device_that_its_writer_had_not_seen() {
+    let mut view = build_camp();
+    let protection = view.write_offline("admin", build_protection(true));
+    view.start_periods(1);
+    view.join_device("cy", 3, Some("north"));
+    assert_eq!(view.merge(&protection), APPLIED);
+    view.run_planners(&["admin", "ana", "bo"]);
+    assert!(
+        view.assert_refused("ana", build_issue(1), "not_owner")
+            .contains("`cy`")
+    );
+    view.run_planners(&["admin", "cy"]);
+    view.write("ana", build_issue(33));
+}
+
+#[test]
+fn protection_waits_for_a_hub_that_gets_shares() {
+    let mut view = View::new().with_stock(100);
+    view.enrol_device("hub", 1);
+    let hub = Member {
+        roles: [Role::Writer, Role::Confirmer].into(),
+        ..view.membership.find_member("hub").unwrap().clone()
+    };
+    view.membership = view.membership.apply(&[Change::Put(hub)], 0).unwrap();
+    view.write("admin", build_protection(true));
+    view.run_planners(&["admin"]);
+    assert!(
+        view.assert_refused("admin", build_issue(1), "not_owner")
+            .contains("`hub`")
+    );
+    view.run_planners(&["admin", "hub"]);
+    view.write("hub", build_issue(50));
+}
+
+#[test]
+fn removal_of_a_requester_that_lacks_the_protection_flags_the_row() {
+    let mut view = View::new().with_stock(100);
+    for seed in 1..=70 {
+        view.enrol_device(&format!("tablet-{seed}"), seed);
+    }
+    view.write("admin", build_protection(true));
+    let writer = view.build_writer("tablet-1");
+    let plan = Ledger.plan_requests(&view.replay, &view.membership, &writer, Some("north"), &[]);
+    assert_eq!(
+        view.merge(&view.sign_bytes("tablet-1", plan.unwrap().remove(0))),
+        APPLIED
+    );
+    view.start_periods(1);
+    view.enrol_device("tablet-1", 71);
+    view.run_planners(&["tablet-1", "admin"]);
+    assert!(view.get_row(["north", "rice", ""]).needs_recount());
+}
+
+#[test]
+fn protection_waits_for_a_device_that_has_stopped_being_a_holder() {
+    for site in [Some("north"), None] {
+        let mut view = View::new().with_stock(100);
+        view.join_device("bo", 2, site);
+        view.write("admin", build_protection(true));
+        view.start_periods(1);
+        view.join_device("ana", 1, Some("north"));
+        if site.is_some() {
+            view.write(
+                "admin",
+                json!({"type": "member.set_sites", "member": "bo", "sites": ["south"]}),
+            );
+        }
+        view.run_planners(&["admin", "ana"]);
+        assert!(
+            view.assert_refused("ana", build_issue(1), "not_owner")
+                .contains("`bo`")
+        );
+        view.run_planners(&["admin", "bo"]);
+        view.write("ana", build_issue(100));
+    }
 }

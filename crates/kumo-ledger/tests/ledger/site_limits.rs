@@ -174,3 +174,13 @@ fn known_issue_a_late_limit_binds_its_own_key_after_a_join_without_sites() {
     let (_, outcome) = view.force("bo", build_stock("receive", json!({"quantity": 1})));
     assert_eq!(outcome, APPLIED, "the first invitation limits the device");
 }
+
+#[test]
+fn new_key_gets_no_replaced_limit_of_its_name() {
+    let mut view = View::new();
+    view.write("admin", build_limit("bo", "north"));
+    view.enrol_device("bo", 1);
+    view.write("admin", build_limit("bo", "south"));
+    view.enrol_device("bo", 2);
+    assert_site(&view, None);
+}

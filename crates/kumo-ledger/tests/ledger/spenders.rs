@@ -71,8 +71,11 @@ fn run_planners(view: &mut View, devices: &[&str]) {
                 .plan_automatic_writes(&view.replay, &membership, &writer, 0, now_ms)
                 .unwrap()
             {
+                // A node signs with the key that it plans with.
+                let old_membership = std::mem::replace(&mut view.membership, membership.clone());
                 let signed = view.sign_bytes(name, bytes);
                 assert_eq!((view.merge(&signed), signed.refusal), (APPLIED, None));
+                view.membership = old_membership;
                 is_idle = false;
             }
             view.confirm_entries();
