@@ -1,8 +1,10 @@
 """Only one of a write and its `;supersede` counts, also if only a merge shows the superseding one (G16).
 
 The superseding write is in a courier's bundle when the tablet is wiped. Its retry is `retry_undecidable`, so the client
-retries the original, as docs/api.md says. --control imports the bundle before the wipe.
+sends the original. --without-retry sends only the original. --control imports the bundle before the wipe.
 """
+
+import sys
 
 from restarts_support import *
 
@@ -17,7 +19,8 @@ def run_test(fleet):
     if IS_CONTROL:
         hub.send_request("POST", "/v1/bundle", bundle)
     wipe_device(fleet, tablet)
-    print(f"the retry of the edited body gets {send_lines(tablet, edited_body, key + ';supersede')}")
+    if "--without-retry" not in sys.argv:
+        print(f"the retry of the edited body gets {send_lines(tablet, edited_body, key + ';supersede')}")
     print(f"the original body gets {send_lines(tablet, original_body, key)}")
     hub.send_request("POST", "/v1/bundle", bundle)
     hub.get_json(f"/v1/operations/{receipt['id']}", wait="confirmed")

@@ -69,3 +69,6 @@ Eight changes were weaker at first, and six are restored. The `T` rows say wheth
 | `restored_state.rs`, `lost_disks.rs` | A hub that lost data serves no read without a quorum. | AS STRICT: a precheck tests the same view, and the read waits for `ready`. |
 | Days of cover, data format version, reworded messages, bundle length record | The expected values follow the product. | AS STRICT |
 | Other helpers, fixtures, fuzz targets and unit tests | They have new signatures, fields and inputs. | AS STRICT |
+
+Another model read the changes from 1af50e1f to 94a7c95f. One is **weaker**: `record_escrow_check.py` excuses `not_owner` for a writer that lost its
+role before the entry's position, which the README lists, but requires neither a takeover nor the row's flag. The others are as strict or stricter.
