@@ -199,7 +199,10 @@ class Ledger:
                 )
             case "stock.release":
                 require_condition(row := self.find_instance("reservation", operation), "not_found")
-                require_condition(row["holder"] == writer or "admin" in self.members[writer], "not_owner")
+                is_admin = "admin" in self.members[writer] and (
+                    self.rules_version < 6 or "observed_instance" in operation
+                )
+                require_condition(row["holder"] == writer or is_admin, "not_owner")
                 self.put_row("reservation", operation["reservation"], None)
                 self.change_stock(row["site"], (row["item"], row["lot"]), 0, -row["quantity"])
             case "task.create":

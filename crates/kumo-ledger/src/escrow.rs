@@ -34,8 +34,9 @@ const MAX_UNLIMITED_HOLDER_COUNT: usize = 64;
 pub(crate) const RELEASE_NOTE: &[u8] = b"automatic release of an unusable share";
 /// The `note` of the adjustments by 0 that precede the transfer of an escrow whose owner may have unknown writes.
 const RECOUNT_NOTE: &[u8] = b"automatic recount request: the escrow owner was removed or restored";
-/// The `note` of an `escrow.transfer` that transfers nothing, and has the checkpoint count of its owner's loss as `previous_grant`.
-pub(crate) const LOSS_NOTE: &[u8] = b"automatic notice: the escrow owner was removed or restored, so earlier deliveries need a recount";
+/// The `note` of an `escrow.transfer` that transfers nothing, and has the checkpoint count of a member's loss as `previous_grant`.
+pub(crate) const LOSS_NOTE: &[u8] =
+    b"automatic notice: a member was removed or restored, so earlier deliveries need a recount";
 /// The `note` of an adjustment by 0 for a named reservation that its writer may have spent in lost writes.
 pub(crate) const HOLDER_LOSS_NOTE: &[u8] =
     b"automatic recount request: the holder of a reservation was restored or reinstated";
@@ -296,19 +297,8 @@ impl<'a> Planner<'a> {
                 continue;
             };
             if self.has_rules_6 && (is_obsolete || is_takeover && self.was_member(owner)) {
-                // The rules flag the entries that follow the notice, and the recount requests all that precede it.
-                let key = Table::OwnerLoss.encode_key(&[site]);
-                if !self.covers_loss(self.rows.get_confirmed(&key)?, owner)? {
-                    if !self.covers_loss(self.rows.get(&key)?, owner)? {
-                        let count = if is_obsolete {
-                            self.role_start
-                        } else {
-                            crate::MAX_QUANTITY
-                        };
-                        let mut notice = encode_transfer(site, [owner; 2], count);
-                        write_bytes(&mut notice, tag::NOTE, LOSS_NOTE);
-                        transfers.push(notice);
-                    }
+                if let Some(notice) = self.plan_loss_notice(site, owner, owner)? {
+                    transfers.extend(notice);
                     continue;
                 }
                 match site {
@@ -364,6 +354,31 @@ impl<'a> Planner<'a> {
             )
         });
         member.map(|member| member.name.as_str())
+    }
+
+    /// Returns `None` once a notice of the loss of `member` at `site` is confirmed, and else that notice, if it is missing.
+    /// The rules flag the entries that follow the notice, so the recount requests must have seen all that precede it.
+    /// `sender` is this node's member, or the site's owner.
+    fn plan_loss_notice(
+        &self,
+        site: &[u8],
+        member: &str,
+        sender: &str,
+    ) -> Result<Option<Vec<Vec<u8>>>, ViewError> {
+        let key = Table::OwnerLoss.encode_key(&[site]);
+        if self.covers_loss(self.rows.get_confirmed(&key)?, member)? {
+            return Ok(None);
+        }
+        if self.covers_loss(self.rows.get(&key)?, member)? {
+            return Ok(Some(Vec::new()));
+        }
+        let count = match member == self.writer {
+            true => self.role_start,
+            false => crate::MAX_QUANTITY,
+        };
+        let mut notice = encode_transfer(site, [sender; 2], count);
+        write_bytes(&mut notice, tag::NOTE, LOSS_NOTE);
+        Ok(Some(vec![notice]))
     }
 
     /// Whether `value`, of [`Table::OwnerLoss`], follows the loss of this node's data or of the role of another `owner`.
@@ -493,11 +508,13 @@ impl<'a> Planner<'a> {
         let (holders, mut operations) = (self.list_holders(site), Vec::new());
         let mut items = Vec::new();
         for item in &self.policies.protected_items {
-            match self.find_obstacle(site, item, &holders)? {
+            match self.find_obstacle(site, item)? {
                 None => items.push(item),
                 Some(obstacle) => operations.extend(self.plan_recounts(site, item, obstacle)?),
             }
         }
+        // Several items may wait for the same notice.
+        operations.dedup();
         self.visit_unreserved_rows(site, items, |stock, row| {
             if !row.needs_recount() && self.is_usable(stock)? {
                 let refills = self.divide_row(stock, row, &holders)?.list_refills();
@@ -548,29 +565,11 @@ impl<'a> Planner<'a> {
     /// Returns the first of these groups that has a writer, without the escrow owner: the devices that are limited to
     /// `site`, such hubs, the unlimited devices, and the other hubs. Also returns whether they must request their shares.
     fn list_candidates(&self, site: &[u8]) -> (Vec<&str>, bool) {
-        let members =
-            (self.membership.members()).filter(|member| self.can_draw(&member.name, site));
-        self.select_candidates(
-            site,
-            members.map(|member| {
-                let is_limited = self.policies.member_sites.contains_key(&member.name);
-                (
-                    member.name.as_str(),
-                    is_limited,
-                    member.roles.contains(Role::Confirmer),
-                )
-            }),
-        )
-    }
-
-    /// Like [`Self::list_candidates`], among `writers`. Each has a name, and says whether it is limited and whether it is a hub.
-    fn select_candidates<'b>(
-        &self,
-        site: &[u8],
-        writers: impl IntoIterator<Item = (&'b str, bool, bool)>,
-    ) -> (Vec<&'b str>, bool) {
         let (owner, mut groups) = (self.policies.get_owner(site), <[Vec<&str>; 4]>::default());
-        for (name, is_limited, is_hub) in writers {
+        for member in (self.membership.members()).filter(|member| self.can_draw(&member.name, site))
+        {
+            let (name, is_hub) = (member.name.as_str(), member.roles.contains(Role::Confirmer));
+            let is_limited = self.policies.member_sites.contains_key(name);
             if name != owner || !is_hub && (is_limited || self.is_owner_at_site(site)) {
                 groups[2 * usize::from(!is_limited) + usize::from(is_hub)].push(name);
             }

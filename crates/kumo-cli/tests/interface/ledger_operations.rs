@@ -285,6 +285,7 @@ fn a_movement_can_override_escrow_precede_a_count_or_request_a_recount() {
     let hub = TestNode::start_with_rules(5);
     hub.write_confirmed(&[
         build_count("north", "insulin", 100),
+        json!({"type": "member.set_sites", "member": "pharmacy", "sites": ["north"]}),
         json!({"type": "site.set", "site": "north", "escrow_owner": "pharmacy"}),
         json!({"type": "item.set", "item": "insulin", "protected": true}),
     ]);

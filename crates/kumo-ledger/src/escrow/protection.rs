@@ -1,14 +1,17 @@
-//! The start of a protection. A device that has not received it may issue all the stock that it knows of, so nobody
-//! else gets that stock until each device of its site has acknowledged the protection.
+//! The start of a protection. A writer that has not received it may issue all the stock that it knows of, so nobody
+//! else gets that stock until each writer that may use its site has acknowledged the protection.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 
 use kumo_chain::{Member, Membership, Role};
 use kumo_log::field::{write_bytes, write_integer};
 use kumo_view::{Conflict, Rows, ViewError, Writer};
 
-use super::{Planner, Policies, encode_recount_request, list_stock_sites, scan_prefix};
+use super::{
+    MAX_UNLIMITED_HOLDER_COUNT, Planner, Policies, encode_recount_request, list_stock_sites,
+    scan_prefix,
+};
 use crate::operation::{Action, SiteList, get_writer_period, visit_operations};
 use crate::rows::{
     ProtectionRow, RecountCauses, SiteLimits, StockKey, StockRow, Table, WriterPeriod,
@@ -48,12 +51,12 @@ pub(crate) fn compute_site_mask(rows: &dyn Rows, item: &[u8]) -> Result<u64, Vie
 
 /// Why the stock that preceded a protection cannot be spent yet.
 pub(crate) enum Obstacle {
-    /// This device of the site may still issue it as unprotected.
+    /// This writer may still issue it as unprotected.
     UnawareDevice(String),
     /// A merge has rejected outflows of these lots while they were unprotected, so their rows lack a flag.
     Conflicts(BTreeSet<Vec<u8>>),
-    /// This device of the site has lost the writer role before it acknowledged the protection, and may have issued any lot.
-    FormerDevice(String),
+    /// These members have lost the writer role before they acknowledged the protection, and may have issued any lot.
+    FormerDevice(Vec<String>),
 }
 
 /// See [`Planner::find_obstacle`].
@@ -64,31 +67,32 @@ pub(crate) fn find_obstacle(
     [site, item]: [&[u8]; 2],
 ) -> Result<Option<Obstacle>, ViewError> {
     let policies = Policies::load(rows, membership)?;
-    let planner = Planner::new(rows, membership, &policies, writer);
-    planner.find_obstacle(site, item, &planner.list_holders(site))
+    Planner::new(rows, membership, &policies, writer).find_obstacle(site, item)
 }
 
 impl Planner<'_> {
-    /// Returns what precedes the first grant of `item` at `site`, which has `holders`.
+    /// Returns what precedes the first grant of `item` at `site`.
     pub(super) fn find_obstacle(
         &self,
         site: &[u8],
         item: &[u8],
-        holders: &[&str],
     ) -> Result<Option<Obstacle>, ViewError> {
         let Some(protection) = self.find_pending_protection(site, item)? else {
             return Ok(None);
         };
-        let initial_holders = self.list_initial_holders(site, protection)?;
-        for holder in holders.iter().chain(&initial_holders) {
-            if self.is_unaware(holder, item, protection)? {
-                return Ok(Some(Obstacle::UnawareDevice((*holder).to_owned())));
+        let mut former_names = Vec::new();
+        for member in self.list_possible_spenders(site, protection)? {
+            if self.has_acknowledged(member, item, protection)? {
+                continue;
+            }
+            if self.find_first_role_start(member, protection).is_none() {
+                former_names.push(member.name.clone());
+            } else if member.name != self.policies.get_owner(site) {
+                return Ok(Some(Obstacle::UnawareDevice(member.name.clone())));
             }
         }
-        if let Some(name) =
-            self.find_former_device(site, item, protection, holders, &initial_holders)?
-        {
-            return Ok(Some(Obstacle::FormerDevice(name.to_owned())));
+        if !former_names.is_empty() {
+            return Ok(Some(Obstacle::FormerDevice(former_names)));
         }
         let keys = (self.list_conflicted_rows()?.iter())
             .filter(|names| names[0] == site && names[1] == item);
@@ -111,47 +115,88 @@ impl Planner<'_> {
         Ok((stamp != Some(protection.stamp)).then_some(protection))
     }
 
-    /// Returns the members that would have got shares at `site` with the roles and site limits at the start of `protection`.
-    fn list_initial_holders(
+    /// Returns the current and former members that may have written at `site` before they had `protection`.
+    fn list_possible_spenders(
         &self,
         site: &[u8],
         protection: &ProtectionRow,
-    ) -> Result<Vec<&str>, ViewError> {
-        let (mut writers, mut key_ids) = (Vec::new(), BTreeMap::new());
+    ) -> Result<Vec<&Member>, ViewError> {
+        let (mut spenders, mut unlimited_devices) = (Vec::new(), Vec::new());
+        // The unlimited devices at the start of the protection, and now.
+        let mut unlimited_counts = [0; 2];
         for member in self.membership.all_members() {
-            let roles = (self.membership).get_roles_at(&member.key, protection.checkpoint_count);
-            if !roles.contains(Role::Writer) {
+            let (name, key_id) = (member.name.as_str(), compute_key_id(&member.key));
+            let initial_roles =
+                (self.membership).get_roles_at(&member.key, protection.checkpoint_count);
+            let value;
+            let (sites, may_have_moved) = match self.find_first_role_start(member, protection) {
+                Some(_) => {
+                    let sites = self.policies.member_sites.get(name);
+                    (sites.map(|sites| SiteList(sites)), false)
+                }
+                None => {
+                    value = (self.rows).get(&Table::MemberSites.encode_key(&[name.as_bytes()]))?;
+                    let limit = SiteLimits(value.as_deref()).find_limit(key_id);
+                    // Only an invitation's limit shows that a former writer has not been moved.
+                    (limit.sites, !limit.is_initial)
+                }
+            };
+            let initial_sites = (self.policies.replaced_limits.get(name).into_iter())
+                .flatten()
+                .find(|record| record.0 >= protection.sequence_number)
+                .map_or(sites, |(_, value)| {
+                    SiteLimits(value.as_deref()).find_limit(key_id).sites
+                });
+            let states = [(initial_roles, initial_sites), (member.roles, sites)];
+            for (count, (roles, sites)) in unlimited_counts.iter_mut().zip(states) {
+                *count += usize::from(
+                    roles.contains(Role::Writer)
+                        && !roles.contains(Role::Confirmer)
+                        && sites.is_none()
+                        && name != self.policies.get_owner(site),
+                );
+            }
+            if !self.may_have_missed_protection(member, protection) {
                 continue;
             }
-            let (name, key_id) = (member.name.as_str(), compute_key_id(&member.key));
-            let mut records = self
-                .policies
-                .replaced_limits
-                .get(name)
-                .into_iter()
-                .flatten();
-            let value;
-            let sites = match records.find(|record| record.0 >= protection.sequence_number) {
-                Some((_, value)) => SiteLimits(value.as_deref()).find_limit(key_id).sites,
-                None if member.roles.is_empty() => {
-                    value = (self.rows).get(&Table::MemberSites.encode_key(&[name.as_bytes()]))?;
-                    SiteLimits(value.as_deref()).find_limit(key_id).sites
-                }
-                None => (self.policies.member_sites.get(name)).map(|sites| SiteList(sites)),
-            };
-            if sites.is_none_or(|sites| sites.contains(site)) {
-                writers.push((name, sites.is_some(), roles.contains(Role::Confirmer)));
-                key_ids.insert(name, key_id);
+            let is_spender = states.iter().any(|(roles, sites)| match sites {
+                Some(sites) => may_have_moved || sites.contains(site),
+                None => roles.contains(Role::Confirmer),
+            });
+            if is_spender {
+                spenders.push(member);
+            } else if sites.is_none() || initial_sites.is_none() {
+                unlimited_devices.push(member);
             }
         }
-        let (candidates, needs_request) = self.select_candidates(site, writers);
-        let mut holders = Vec::new();
-        for name in candidates {
-            if !needs_request || self.has_requested_site(name, key_ids[name], site)? {
-                holders.push(name);
+        // One of so many devices is always offline, so the wait would never end.
+        let needs_request =
+            (unlimited_counts.iter()).all(|&count| count > MAX_UNLIMITED_HOLDER_COUNT);
+        for member in unlimited_devices {
+            if !needs_request
+                || self.has_requested_site(&member.name, compute_key_id(&member.key), site)?
+            {
+                spenders.push(member);
             }
         }
-        Ok(holders)
+        Ok(spenders)
+    }
+
+    /// Whether `member` may have had the writer role after `protection` was written, and before it was confirmed.
+    fn may_have_missed_protection(&self, member: &Member, protection: &ProtectionRow) -> bool {
+        let (membership, count) = (self.membership, protection.checkpoint_count);
+        let initial_roles = membership.get_roles_at(&member.key, count);
+        if initial_roles.contains(Role::Writer) {
+            return true;
+        }
+        match membership.find_role_start(&member.key, Role::Writer, u64::MAX) {
+            Some(start) => self.periods.find_period(start) <= protection.period,
+            None => {
+                membership.has_ever_had_role(&member.key, Role::Writer)
+                    && (membership.is_removed_after(&member.key, count)
+                        || initial_roles.is_empty() && !member.roles.is_empty())
+            }
+        }
     }
 
     /// Whether the key with `key_id`, which may be removed, has requested the shares of `site`.
@@ -178,7 +223,7 @@ impl Planner<'_> {
         match obstacle {
             Obstacle::UnawareDevice(_) => {}
             Obstacle::Conflicts(conflicted_lots) => lots = conflicted_lots,
-            Obstacle::FormerDevice(_) => {
+            Obstacle::FormerDevice(names) => {
                 last_note = REMOVAL_NOTE;
                 scan_prefix(
                     self.rows,
@@ -189,6 +234,11 @@ impl Planner<'_> {
                         Ok(())
                     },
                 )?;
+                for name in names.iter().filter(|_| !lots.is_empty()) {
+                    if let Some(notice) = self.plan_loss_notice(site, name, self.writer)? {
+                        return Ok(notice);
+                    }
+                }
             }
         }
         Ok(Vec::from_iter(lots.iter().map(|lot| {
@@ -199,60 +249,6 @@ impl Planner<'_> {
             };
             encode_recount_request(StockKey { site, item, lot }, note)
         })))
-    }
-
-    /// Returns a device that would be among the `holders` of `site`, but has lost the writer role without an acknowledgement.
-    fn find_former_device(
-        &self,
-        site: &[u8],
-        item: &[u8],
-        protection: &ProtectionRow,
-        holders: &[&str],
-        initial_holders: &[&str],
-    ) -> Result<Option<&str>, ViewError> {
-        let (membership, count) = (self.membership, protection.checkpoint_count);
-        for member in membership.all_members() {
-            let roles = membership.get_roles_at(&member.key, count);
-            let role_start = membership.find_role_start(&member.key, Role::Writer, u64::MAX);
-            let was_writer = roles.contains(Role::Writer);
-            // The protection may have been confirmed after an enrolment that its writer had not seen.
-            let is_later_writer = membership.is_removed_after(&member.key, count)
-                && membership.has_ever_had_role(&member.key, Role::Writer)
-                && !membership.has_ever_had_role(&member.key, Role::Confirmer);
-            if !(was_writer || is_later_writer)
-                || role_start.is_some_and(|start| start <= count)
-                || self.has_acknowledged(member, item, protection)?
-            {
-                continue;
-            }
-            if was_writer && initial_holders.contains(&member.name.as_str()) {
-                return Ok(Some(&member.name));
-            }
-            if roles.contains(Role::Confirmer) {
-                continue;
-            }
-            let value = self
-                .rows
-                .get(&Table::MemberSites.encode_key(&[member.name.as_bytes()]))?;
-            let limit = SiteLimits(value.as_deref()).find_limit(compute_key_id(&member.key));
-            let is_site_device = match limit.sites {
-                // Only an invitation's limit shows that the device has not been moved.
-                Some(sites) => sites.contains(site) || !limit.is_initial,
-                None => {
-                    (holders.iter()).all(|holder| !self.policies.member_sites.contains_key(*holder))
-                        && (!self.list_candidates(site).1
-                            || self.has_requested_site(
-                                &member.name,
-                                compute_key_id(&member.key),
-                                site,
-                            )?)
-                }
-            };
-            if is_site_device {
-                return Ok(Some(&member.name));
-            }
-        }
-        Ok(None)
     }
 
     /// Returns the site, item and lot of each protected row from which an open conflict takes goods, unless it has a flag
@@ -316,9 +312,9 @@ impl Planner<'_> {
                 && !self.has_acknowledged(member, item, protection)?
             {
                 if self.role_start > role_start.max(protection.checkpoint_count)
-                    && self.is_unaware(self.writer, item, protection)?
+                    && !self.plan_loss_recounts(member, item, &mut operations)?
                 {
-                    operations.extend(self.plan_loss_recounts(item)?);
+                    continue;
                 }
                 let mut bytes = Vec::new();
                 write_integer(&mut bytes, tag::ITEM_SET, 0);
@@ -330,24 +326,37 @@ impl Planner<'_> {
         Ok(operations)
     }
 
-    /// Flags the rows of `item` that wait for this node, which may have issued them as unprotected in lost writes.
-    fn plan_loss_recounts(&self, item: &[u8]) -> Result<Vec<Vec<u8>>, ViewError> {
-        let mut operations = Vec::new();
+    /// Flags the rows of `item` that wait for this node's `member`, which may have issued them as unprotected in lost
+    /// writes. Returns whether its acknowledgement may follow `operations`.
+    fn plan_loss_recounts(
+        &self,
+        member: &Member,
+        item: &[u8],
+        operations: &mut Vec<Vec<u8>>,
+    ) -> Result<bool, ViewError> {
+        let (mut sites, mut are_notices_confirmed) = (Vec::new(), true);
         for site in list_stock_sites(self.rows)? {
-            if self.can_draw(self.writer, &site)
-                && let Some(protection) = self.find_pending_protection(&site, item)?
-                && (self.list_holders(&site).contains(&self.writer)
-                    || (self.list_initial_holders(&site, protection)?).contains(&self.writer))
+            if let Some(protection) = self.find_pending_protection(&site, item)?
+                && (self.list_possible_spenders(&site, protection)?.iter())
+                    .any(|spender| spender.key == member.key)
             {
-                self.visit_unreserved_rows(&site, [&item.to_vec()], |stock, row| {
-                    if !row.recount_causes().contains(RecountCauses::REQUESTED) {
-                        operations.push(encode_recount_request(stock, RECOUNT_NOTE));
-                    }
-                    Ok(())
-                })?;
+                if let Some(mut notice) = self.plan_loss_notice(&site, self.writer, self.writer)? {
+                    notice.retain(|notice| !operations.contains(notice));
+                    operations.extend(notice);
+                    are_notices_confirmed = false;
+                }
+                sites.push(site);
             }
         }
-        Ok(operations)
+        for site in sites.iter().filter(|_| are_notices_confirmed) {
+            self.visit_unreserved_rows(site, [&item.to_vec()], |stock, row| {
+                if !row.recount_causes().contains(RecountCauses::REQUESTED) {
+                    operations.push(encode_recount_request(stock, RECOUNT_NOTE));
+                }
+                Ok(())
+            })?;
+        }
+        Ok(are_notices_confirmed)
     }
 
     /// Returns the start of the writer role of `member`, unless it has lost the role that it had before `protection`.
@@ -370,24 +379,6 @@ impl Planner<'_> {
             self.read_stamp(Table::Acknowledgement, [item, name.as_bytes()])?
                 == Some(protection.stamp),
         )
-    }
-
-    /// Whether `name` may have been a writer before `protection` was confirmed, and has not acknowledged it.
-    fn is_unaware(
-        &self,
-        name: &str,
-        item: &[u8],
-        protection: &ProtectionRow,
-    ) -> Result<bool, ViewError> {
-        let member = self.membership.find_member(name).filter(|member| {
-            (self.find_first_role_start(member, protection)).is_some_and(|start| {
-                start <= protection.checkpoint_count
-                    || self.periods.find_period(start) <= protection.period
-            })
-        });
-        member.map_or(Ok(false), |member| {
-            Ok(!self.has_acknowledged(member, item, protection)?)
-        })
     }
 
     fn read_stamp(&self, table: Table, names: [&[u8]; 2]) -> Result<Option<u64>, ViewError> {

@@ -109,21 +109,11 @@ impl Preparer<'_> {
         let Some(is_owner) = self.executor.is_escrow_owner(stock) else {
             return Ok(true);
         };
-        let role_start = self.view.writer_role_start;
         let takes_unreserved_stock = is_owner && reservation.is_none();
         let problem = if self.view.may_lack_own_writes {
             Some("this node may have lost writes that spent it; reach a hub")
-        } else if takes_unreserved_stock {
-            let value = EscrowRow::find_value(self.view.confirmed, stock.site)?;
-            let confirmed_row = value.as_deref().map(decode_record).transpose()?;
-            (self.executor.find_escrow(stock.site))
-                .is_some_and(|row| {
-                    row.granted_at < role_start
-                        || confirmed_row.is_some_and(|confirmed: EscrowRow<'_>| confirmed != row)
-                })
-                .then_some(
-                    "the transfer of its escrow to this member is not confirmed; reach a hub",
-                )
+        } else if takes_unreserved_stock && self.has_unconfirmed_escrow(stock.site)? {
+            Some("the transfer of its escrow to this member is not confirmed; reach a hub")
         } else {
             let share_name = format_share_name(self.executor.writer(), stock);
             let name = reservation.unwrap_or(share_name.as_bytes());
@@ -158,6 +148,17 @@ impl Preparer<'_> {
         Ok(problem.is_none() && !needs_recount && !is_pending)
     }
 
+    /// Whether the escrow row of `site` is unconfirmed, or precedes a loss of this node's data or role.
+    fn has_unconfirmed_escrow(&mut self, site: &[u8]) -> Result<bool, ViewError> {
+        let value = EscrowRow::find_value(self.view.confirmed, site)?;
+        let confirmed_row = value.as_deref().map(decode_record).transpose()?;
+        let role_start = self.view.writer_role_start;
+        Ok(self.executor.find_escrow(site).is_some_and(|row| {
+            row.granted_at < role_start
+                || confirmed_row.is_some_and(|confirmed: EscrowRow<'_>| confirmed != row)
+        }))
+    }
+
     /// Refuses a claim on `stock` while its protection has an [`Obstacle`]. Returns whether the claim passes.
     fn check_protection_start(
         &mut self,
@@ -175,8 +176,9 @@ impl Preparer<'_> {
             Some(Obstacle::UnawareDevice(device)) => format!(
                 "`{device}` may issue it until it has received that; let that device reach a hub"
             ),
-            Some(Obstacle::FormerDevice(device)) => format!(
-                "`{device}` may have issued it before its removal; count it once the escrow owner has flagged it"
+            Some(Obstacle::FormerDevice(names)) => format!(
+                "`{}` may have issued it before its removal; count it once the escrow owner has flagged it",
+                names[0]
             ),
             Some(Obstacle::Conflicts(_)) => {
                 "an earlier outflow of it is a conflict; decide that, or count its row".into()

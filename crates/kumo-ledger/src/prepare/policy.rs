@@ -4,13 +4,30 @@ use kumo_view::ViewError;
 
 use super::Preparer;
 use crate::operation::{Instance, Observed, Policy};
-use crate::rows::{HoldRow, ItemRow, LotRow, SiteLimits, Table, compute_key_id};
+use crate::reason::NOT_FOUND;
+use crate::rows::{HoldRow, ItemRow, LotRow, SiteLimits, SiteRow, Table, compute_key_id};
 
 impl Preparer<'_> {
     /// Records the protection that an acknowledgement means.
     pub(super) fn observe_statement(&mut self, policy: &Policy<'_>, observed: &mut Observed) {
         if let Policy::SetItem { item, .. } = *policy {
             observed.counter = self.executor.find_protection(item).map(|row| row.stamp);
+        }
+    }
+
+    /// Refuses a new `owner` of `site` that no member has had as its name, unless a site limit announces it.
+    fn check_owner_name(&mut self, site: &[u8], owner: &[u8]) {
+        let name = String::from_utf8_lossy(owner);
+        let slot = self.executor.resolve_row(Table::MemberSites, &[owner]);
+        let is_known = (self.view.can_write)(&name)
+            || self.view.membership.count_keys_named(&name) > 0
+            || self.executor.transaction.get(slot).is_some()
+            || (self.executor.find_record(Table::Site, &[site]))
+                .is_some_and(|row: SiteRow<'_>| row.escrow_owner == Some(owner));
+        if !is_known {
+            self.executor.reject(NOT_FOUND, || {
+                format!("`escrow_owner` is `{name}`, which is no member; `kumo member list` shows their names")
+            });
         }
     }
 
@@ -42,6 +59,11 @@ impl Preparer<'_> {
                 if !old_row.is_some_and(|row| row.is_protected) {
                     observed.counter =
                         Some(crate::escrow::compute_site_mask(self.view.latest, item)?);
+                }
+            }
+            Policy::SetSite(site, row) => {
+                if let Some(owner) = row.escrow_owner {
+                    self.check_owner_name(site, owner);
                 }
             }
             Policy::SetLot { item, lot, .. }

@@ -82,13 +82,14 @@ impl Executor<'_> {
         (!is_unknown).then_some(self.context.checkpoint_count)
     }
 
-    /// Records that `owner` may have spent, in lost writes, the goods of any entry before `checkpoint_count` checkpoints.
+    /// Records that a member may have spent, in lost writes, the goods of any entry before `checkpoint_count` checkpoints.
     pub(super) fn record_owner_loss(&mut self, site: &[u8], owner: &[u8], checkpoint_count: u64) {
-        let is_permitted = owner == self.writer() || self.context.writer.is_admin;
-        if !is_permitted || self.find_escrow(site).is_none_or(|row| row.owner != owner) {
+        let is_takeover = self.context.writer.is_admin
+            && self.find_escrow(site).is_some_and(|row| row.owner == owner);
+        if owner != self.writer() && !is_takeover {
             self.reject(NOT_OWNER, || {
                 format!(
-                    "{} must be the escrow owner and the writer",
+                    "{} must be the writer, or the escrow owner in an admin's entry",
                     quote_name(owner)
                 )
             });
@@ -99,7 +100,7 @@ impl Executor<'_> {
         self.write_record(slot, count);
     }
 
-    /// Flags a protected `row` that the entry counts or gives unreserved stock, if its owner may have had that entry before
+    /// Flags a protected `row` that the entry counts or gives unreserved stock, if a member may have had that entry before
     /// it lost its writes. `slot` has the state before `row`.
     #[inline(never)]
     pub(super) fn flag_late_goods(&mut self, slot: Slot, key: StockKey<'_>, row: &mut StockRow) {

@@ -173,12 +173,11 @@ impl Executor<'_> {
         operation: &Operation<'_>,
         row: &mut StockRow,
     ) -> RecountCauses {
-        let Some(is_owner) = self.is_escrow_owner(posting.key) else {
+        if self.is_escrow_owner(posting.key).is_none() {
             return RecountCauses::empty();
-        };
+        }
         let drawn_quantity = match movement.reservation {
             Some(name) => self.draw_reservation(name, posting, operation.observed.instance, false),
-            None if is_owner => 0,
             None => self.draw_share(posting),
         };
         row.reserved = row.reserved.saturating_sub(drawn_quantity);
@@ -197,8 +196,16 @@ impl Executor<'_> {
         let is_completed = movement.options.is_completed || self.is_guaranteed(operation);
         let is_claim = posting.delta != 0 && (!is_completed || matches!(self.mode, Mode::Precheck));
         let (key, mut quantity) = (posting.key, posting.nominal_delta.unsigned_abs());
-        let is_in_other_escrow = movement.reservation.is_none() && self.is_in_other_escrow(key);
-        if movement.reservation.is_some() || is_in_other_escrow {
+        let is_owner = match movement.reservation {
+            Some(_) => None,
+            None => self.is_escrow_owner(key),
+        };
+        let is_in_other_escrow = is_owner == Some(false);
+        // An owner has a share until its node returns that, and may have written the entry as a holder.
+        if movement.reservation.is_some()
+            || is_in_other_escrow
+            || (is_owner.is_some() && self.has_rules_6())
+        {
             let drawn_quantity = match movement.reservation {
                 Some(name) => {
                     self.draw_reservation(name, posting, operation.observed.instance, is_claim)
@@ -239,6 +246,10 @@ impl Executor<'_> {
                 true => self.check_unreserved(key, quantity, row),
                 false => self.reject_escrow(key, quantity),
             }
+        }
+        // `row` still has the drawn goods, which are no longer reserved.
+        if quantity > 0 && self.has_rules_6() {
+            quantity = posting.nominal_delta.unsigned_abs();
         }
         // The other shares are on the same shelf. Their holders' draws still apply, and may leave a shortfall.
         let is_override = movement.options.overrides_escrow && self.is_escrow_owner(key).is_some();

@@ -1,7 +1,7 @@
 //! Reservations, and the shares of protected stock.
 
 use super::{Executor, Mode, describe_stock, quote_name};
-use crate::operation::{Instance, Movement, Observed, Posting};
+use crate::operation::{EARLIER_RULES_PERIOD, Instance, Movement, Observed, Posting};
 use crate::reason::{ALREADY_EXISTS, INSUFFICIENT_STOCK, NOT_FOUND, NOT_OWNER};
 use crate::rows::{RecountCauses, Reservation, StockKey, Table, format_share_name};
 
@@ -88,10 +88,15 @@ impl Executor<'_> {
                 format!("no reservation named {} is open", quote_name(name))
             });
         };
+        // A node checks a clerk's scope, and whether the holder may still spend it, only for a reservation that it sees.
+        let may_use_role = observed.instance.is_some()
+            || !self.has_rules_6()
+            || self.writer_period.period == EARLIER_RULES_PERIOD;
         let is_permitted = reservation.holder == self.writer()
-            || self.context.writer.is_admin
-            || (self.is_share(name, Some(reservation.holder), reservation.stock)
-                && self.is_escrow_owner(reservation.stock) == Some(true));
+            || may_use_role
+                && (self.context.writer.is_admin
+                    || (self.is_share(name, Some(reservation.holder), reservation.stock)
+                        && self.is_escrow_owner(reservation.stock) == Some(true)));
         if !is_permitted {
             self.reject_holder(name, &reservation);
         }

@@ -93,12 +93,9 @@ pub struct History {
     pending_protection: Option<usize>,
 }
 
-/// Whether `node` gets shares of `row` without having to request them.
-fn is_site_device(has_idle_members: bool, node: usize, row: usize) -> bool {
-    match ROWS[row].0 {
-        "north" => NORTH_DEVICES.contains(&node),
-        _ => node == UNLIMITED_DEVICE && !has_idle_members,
-    }
+/// Whether a protection waits for `node`. In a large fleet, it waits for no unlimited device without a request.
+fn is_awaited(has_idle_members: bool, node: usize) -> bool {
+    node != UNLIMITED_DEVICE || !has_idle_members
 }
 
 impl History {
@@ -170,12 +167,14 @@ impl History {
     }
 
     /// Whether `action` would cause one of the documented exceptions of rules 5, or of a protection's start.
-    fn is_excluded(&self, action: Action, node: usize, row: usize) -> bool {
+    fn is_excluded(&self, action: Action, node: usize) -> bool {
         use Action::*;
         match action {
             // The demotion of its admin would reject the protection.
             ToggleRole if self.pending_protection.is_some() && node < HUB_COUNT => true,
-            ToggleSite | Restore | FailJoin if self.pending_protection.is_some() => true,
+            // A device that lacks a move which precedes the protection is not awaited at its former site.
+            ToggleSite if self.lacks_protection(node % HUB_COUNT) => true,
+            Restore | FailJoin if self.pending_protection.is_some() => true,
             ToggleSite | ToggleRole | Restore | Replace | FailJoin | ToggleHold | Count
             | Mistype | Steal | Override => {
                 let has_raise =
@@ -183,10 +182,8 @@ impl History {
                 self.next_rules_version.is_some()
                     || !self.fleet.list_writers().iter().all(has_raise)
             }
-            Issue => {
-                self.lacks_protection(node) && !is_site_device(self.has_idle_members, node, row)
-            }
-            Dispatch => self.is_excluded(Issue, UNLIMITED_DEVICE, ROWS.len() - 1),
+            Issue => self.lacks_protection(node) && !is_awaited(self.has_idle_members, node),
+            Dispatch => self.is_excluded(Issue, UNLIMITED_DEVICE),
             Reserve => self.pending_protection.is_some(),
             _ => false,
         }
@@ -250,7 +247,7 @@ impl History {
                 .is_empty()
             };
             if let Some(device) = (unaware_members.iter())
-                .find(|&&node| is_site_device(self.has_idle_members, node, row) && can_take(node))
+                .find(|&&node| is_awaited(self.has_idle_members, node) && can_take(node))
                 && let Some(member) = members.iter().find(|&&node| can_take(node))
             {
                 return Err(format!(
@@ -352,9 +349,6 @@ impl History {
     fn issue_goods(&mut self, node: usize, first_row: usize, max_quantity: u64) {
         let (mut operations, mut lines) = (Vec::new(), Vec::new());
         for row in (first_row..ROWS.len()).take(self.random.random_range(1..=2)) {
-            if self.is_excluded(Action::Issue, node, row) {
-                continue;
-            }
             let outflows = self
                 .shelves
                 .list_accepted_outflows(&mut self.fleet, node, row);
@@ -482,8 +476,8 @@ impl History {
             .get_roles(SPARE_DEVICE)
             .is_empty();
         match action {
-            Action::ToggleRole if self.is_excluded(action, follower, row) => {}
-            _ if self.is_excluded(action, node, row) => {}
+            Action::ToggleRole if self.is_excluded(action, follower) => {}
+            _ if self.is_excluded(action, node) => {}
             Action::Replace | Action::FailJoin if is_replaced => {}
             Action::Replace => {
                 self.fleet.replace_device(&limit);

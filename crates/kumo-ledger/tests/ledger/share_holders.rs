@@ -214,10 +214,11 @@ fn restored_holder_flags_the_row_of_its_named_reservation_once() {
 
 #[test]
 #[should_panic(expected = "the units have two spenders")]
-fn known_issue_an_offline_writer_without_shares_issues_newly_protected_stock() {
+fn known_issue_an_offline_device_that_was_moved_issues_newly_protected_stock() {
     let mut view = build_camp();
-    view.enrol_device("visitor", 3);
+    view.join_device("visitor", 3, Some("north"));
     let mut offline_view = view.clone();
+    move_to_south(&mut view, "visitor");
     view.write("admin", build_protection(true));
     view.run_planners(&["admin", "ana", "bo"]);
     let is_accepted =
@@ -315,5 +316,90 @@ fn protection_waits_for_a_device_that_has_stopped_being_a_holder() {
         );
         view.run_planners(&["admin", "bo"]);
         view.write("ana", build_issue(100));
+    }
+}
+
+fn move_to_south(view: &mut View, member: &str) {
+    view.write(
+        "admin",
+        json!({"type": "member.set_sites", "member": member, "sites": ["south"]}),
+    );
+}
+
+#[test]
+fn protection_waits_for_each_writer_that_may_use_the_site() {
+    for roles in [[Role::Writer; 2], [Role::Writer, Role::Confirmer]] {
+        let mut view = build_camp();
+        view.enrol_device("visitor", 3);
+        let visitor = Member {
+            roles: roles.into(),
+            ..view.membership.find_member("visitor").unwrap().clone()
+        };
+        view.membership = view.membership.apply(&[Change::Put(visitor)], 0).unwrap();
+        let offline_issue = view.write_offline("visitor", build_issue(50));
+        view.write("admin", build_protection(true));
+        view.run_planners(&["admin", "ana", "bo"]);
+        assert!(
+            view.assert_refused("ana", build_issue(1), "not_owner")
+                .contains("`visitor`")
+        );
+        assert_eq!(view.merge(&offline_issue), APPLIED);
+        view.run_planners(&["admin", "visitor"]);
+        view.assert_refused("ana", build_issue(26), "not_owner");
+        view.write("ana", build_issue(25));
+    }
+}
+
+#[test]
+fn moved_device_that_loses_data_before_its_acknowledgement_flags_its_former_site() {
+    let mut view = build_camp();
+    view.write("admin", build_protection(true));
+    move_to_south(&mut view, "bo");
+    view.start_periods(1);
+    view.writer_role_start = 1;
+    view.run_planners(&["bo"]);
+    assert!(view.get_row(["north", "rice", ""]).needs_recount());
+}
+
+#[test]
+fn protection_waits_for_a_moved_device_that_its_writer_had_not_seen() {
+    let mut view = build_camp();
+    let protection = view.write_offline("admin", build_protection(true));
+    view.start_periods(1);
+    view.join_device("cy", 3, Some("north"));
+    assert_eq!(view.merge(&protection), APPLIED);
+    move_to_south(&mut view, "cy");
+    view.run_planners(&["admin", "ana", "bo"]);
+    assert!(
+        view.assert_refused("ana", build_issue(1), "not_owner")
+            .contains("`cy`")
+    );
+    view.run_planners(&["admin", "cy"]);
+    view.write("ana", build_issue(50));
+}
+
+#[test]
+fn late_delivery_that_a_removed_or_wiped_device_may_have_issued_needs_a_recount() {
+    for is_removed in [true, false] {
+        let mut view = build_camp();
+        let receipt = build_stock("receive", json!({"lot": "A", "quantity": 40}));
+        let late_receipt = view.write_offline("ana", receipt.clone());
+        view.write("admin", build_protection(true));
+        view.start_periods(1);
+        if is_removed {
+            view.join_device("bo", 3, Some("south"));
+        } else {
+            view.writer_role_start = 1;
+            view.run_planners(&["bo"]);
+            view.writer_role_start = 0;
+        }
+        view.run_planners(&["admin", "ana"]);
+        view.write("ana", build_count(100));
+
+        let mut view_with_new_receipt = view.clone();
+        view_with_new_receipt.write("ana", receipt);
+        assert!(!(view_with_new_receipt.get_row(["north", "rice", "A"])).needs_recount());
+        assert_eq!(view.merge(&late_receipt), APPLIED);
+        assert!(view.get_row(["north", "rice", "A"]).needs_recount());
     }
 }

@@ -331,3 +331,79 @@ fn first_expiring_names_its_limit_of_lots() {
         "too_large",
     );
 }
+
+#[test]
+fn holder_that_a_merge_makes_the_owner_draws_on_its_share() {
+    let mut view = View::new();
+    protect_rice(&mut view);
+    view = view.with_stock(60);
+    view.write("admin", build_grant("bo", 30));
+    let issue = view.write_offline("bo", build_issue(10));
+    view.write("admin", build_issue(30));
+    view.set_escrow_owner("bo");
+    assert_eq!(view.merge(&issue), APPLIED);
+    assert_eq!(read_share(&view, "bo"), 20);
+    assert_eq!(view.get_exact_balances(), [20, 0]);
+}
+
+#[test]
+fn owner_spends_no_share_that_precedes_its_loss() {
+    let mut view = View::new();
+    protect_rice(&mut view);
+    view = view.with_stock(30);
+    view.write("admin", build_grant("bo", 30));
+    view.start_periods(1);
+    view.set_escrow_owner("bo");
+    view.writer_role_start = 1;
+    view.assert_refused("bo", build_issue(1), "not_owner");
+}
+
+#[test]
+fn release_of_an_unseen_reservation_uses_no_role() {
+    for (rules_version, outcome) in [(5, APPLIED), (6, "not_owner")] {
+        let mut view = View::with_version(rules_version).with_stock(10);
+        let release = json!({"type": "stock.release", "reservation": "clinic"});
+        let [admin_release, holder_release] =
+            ["admin", "bo"].map(|writer| view.clone().force(writer, release.clone()).0);
+        view.write(
+            "bo",
+            build_stock("reserve", json!({"reservation": "clinic", "quantity": 10})),
+        );
+        assert_eq!(view.clone().merge(&admin_release), outcome);
+        assert_eq!(view.merge(&holder_release), APPLIED);
+    }
+}
+
+#[test]
+fn escrow_owner_must_be_a_known_name() {
+    let mut view = View::new();
+    // The fixture's `can_write` accepts every other name.
+    view.revoked_writer = Some("tablte");
+    let policy = json!({"type": "site.set", "site": "north", "escrow_owner": "tablte"});
+    assert!(
+        view.assert_refused("admin", policy.clone(), "not_found")
+            .contains("`tablte`")
+    );
+    limit_to_north(&mut view, "tablte");
+    view.write("admin", policy);
+}
+
+#[test]
+fn share_adds_nothing_to_the_stock_on_hand() {
+    let mut view = View::new();
+    protect_rice(&mut view);
+    view = view.with_stock(10);
+    view.write("admin", build_grant("bo", 6));
+    let build_override = |quantity| {
+        build_stock(
+            "issue",
+            json!({"quantity": quantity, "override_escrow": true}),
+        )
+    };
+    view.assert_refused("bo", build_override(11), "insufficient_stock");
+    view.write_offline("bo", build_override(10));
+    view.write("admin", build_grant("ana", 2));
+    view.set_escrow_owner("bo");
+    view.assert_refused("bo", build_issue(9), "insufficient_stock");
+    view.write("bo", build_issue(8));
+}
