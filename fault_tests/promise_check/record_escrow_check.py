@@ -12,20 +12,30 @@ class EscrowChecker:
         for step in sorted(checker.by_kind["shelf"], key=lambda step: step["number"]):
             entries = checker.list_effective_entries(checker.entries_by_key.get(step["key"], ()))
             self.steps[step["site"], step["item"], step["lot"]].append(step | {"entries": entries})
-        # The position of the first transfer of each site to each owner. A transfer with a `note` transfers nothing.
-        self.transfer_positions = {
-            (operation.get("site"), operation["owner"]): entry["position"]
-            for entry in reversed(checker.history)
-            if entry["kind"] == "operation"
-            and (operation := entry["operation"])["type"] == "escrow.transfer"
-            and entry["reason"] is None
-            and "note" not in operation
-        }
+        self.takeovers = list(self.iterate_takeovers())
+        self.rows = {(row["site"], row["item"], row["lot"]): row for row in checker.lists["stock"]}
         self.revoked_grants = {
             entry["operation"].get("lot")
             for entry in checker.history
             if entry["reason"] == "writer_revoked" and (entry.get("operation") or {}).get("type") == "stock.reserve"
         }
+
+    def iterate_takeovers(self):
+        """Yields the position, member, site and lot of each escrow or share that another member took. None matches any."""
+        shares = {}
+        for entry in self.checker.history:
+            if entry["kind"] != "operation" or entry["reason"] is not None:
+                continue
+            operation = entry["operation"]
+            if operation["type"] == "stock.reserve" and operation["reservation"].startswith("share-"):
+                shares[operation["reservation"]] = operation["holder"], operation["site"], operation.get("lot", "")
+            # A transfer with a `note` transfers nothing.
+            if operation["type"] == "escrow.transfer" and "note" not in operation:
+                target = operation["previous_owner"], operation.get("site"), None
+            else:
+                target = operation["type"] == "stock.release" and shares.get(operation["reservation"])
+            if target and target[0] != entry["writer"]:
+                yield entry["position"], *target
 
     def describe_steps(self, steps):
         return [
@@ -42,13 +52,32 @@ class EscrowChecker:
             for length, members in self.checker.membership_history
         )
 
+    def has_missed_takeover(self, step):
+        """Whether another member took the escrow or the share that `step` spent, unseen by its writer and before its position."""
+        entry = step["entries"][0]
+        seen_length = self.checker.checkpoint_ends[entry["checkpoint_count"]]
+        return any(
+            seen_length <= position < entry["position"]
+            and member == entry["writer"]
+            and site in (None, step["site"])
+            and lot in (None, step["lot"])
+            for position, member, site, lot in self.takeovers
+        )
+
+    def is_flagged_after(self, step):
+        """Whether the row of `step` has `needs_recount` at the end, unless a count that follows `step` has cleared that."""
+        shelf, position = (step["site"], step["item"], step["lot"]), step["entries"][0]["position"]
+        return self.rows.get(shelf, {}).get("needs_recount") or any(
+            other["action"] == "count" and entry["reason"] is None and entry["position"] > position
+            for other in self.steps[shelf]
+            for entry in other["entries"]
+        )
+
     def explain_shortage(self, step, later_steps):
         """Explains `insufficient_stock` for a claim that no reservation covers."""
         entry = step["entries"][0]
         if "reservation" in entry["operation"] or entry["operation"].get("observed_guaranteed"):
             return None
-        if self.transfer_positions.get((step["site"], step["writer"]), float("inf")) < entry["position"]:
-            return labels.OWNER_CLAIM
         return (
             any(
                 other["action"] == "count" and other["entries"] and other["entries"][0]["position"] < entry["position"]
@@ -59,14 +88,13 @@ class EscrowChecker:
 
     def explain_rejection(self, step, later_steps):
         reason = step["entries"][0]["reason"]
-        # An admin's node takes the escrow of a removed owner, which may be readmitted before its issues arrive.
+        # An admin's node takes the escrow and the shares of a removed member, which may be readmitted before its issues arrive.
         if (
             reason == "writer_revoked"
             or reason == "not_owner"
-            and (
-                self.checker.has_lost_role(step["writer"], step["end"])
-                or self.has_missed_revocation(step["entries"][0])
-            )
+            and self.has_missed_revocation(step["entries"][0])
+            and self.has_missed_takeover(step)
+            and self.is_flagged_after(step)
         ):
             return labels.REVOKED_ISSUE
         if reason == "insufficient_stock" and (label := self.explain_shortage(step, later_steps)):
@@ -168,7 +196,6 @@ class EscrowChecker:
 
     def run_checks(self):
         checker = self.checker
-        rows = {(row["site"], row["item"], row["lot"]): row for row in checker.lists["stock"]}
         conflict_lots = {
             goods.get("lot")
             for item in checker.lists["conflicts"]
@@ -184,7 +211,7 @@ class EscrowChecker:
                 self.notes.update(f"protected {step['action']} steps" for step in steps)
                 self.check_withdrawals(steps)
                 if checker.final["converged"]:
-                    self.check_final_row(shelf, steps, rows.get(shelf, {}), lot in conflict_lots)
+                    self.check_final_row(shelf, steps, self.rows.get(shelf, {}), lot in conflict_lots)
         for record in checker.by_kind["share"] if checker.final["converged"] else ():
             self.check(
                 "G19",

@@ -4,7 +4,6 @@ NEW = "NEW"
 
 REPEATED_RETRY = "known issue: a retry counts twice on a restored node"
 REVOKED_ISSUE = "known issue: a removed or demoted device issues its share"
-OWNER_CLAIM = "known issue: a holder that a merge makes the escrow owner does not draw on its share"
 FORGOTTEN_AMENDMENT = "known issue: a reversal merges two periods after an amendment"
 EARLIER_RULES = "known issue: earlier rules stay in force until the raise"
 DAMAGED_CHECKPOINT = "known issue: a node that must replay a damaged checkpoint refuses requests"
