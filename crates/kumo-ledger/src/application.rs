@@ -12,7 +12,7 @@ use crate::operation::{
     Action, EARLIER_RULES_PERIOD, get_writer_period, is_known_duplicate, is_well_formed,
     visit_operations,
 };
-use crate::rows::{DecisionRow, LossParts, ReceiptRow, StockRow, Table, decode_record};
+use crate::rows::{DecisionRow, LossParts, ReceiptRow, StockRow, Table, TransitRow, decode_record};
 use crate::rules::Executor;
 use crate::{names, tag};
 
@@ -296,6 +296,7 @@ impl Application for Ledger {
                 Table::EndedWaybill as u8,
                 Table::Decision as u8,
                 EARLIER_TABLES[0],
+                Table::Transit as u8,
                 EARLIER_TABLES[1],
                 Table::Stock as u8,
                 EARLIER_TABLES[2],
@@ -316,6 +317,9 @@ impl Application for Ledger {
             }
             table if table == Table::LossParts as u8 => {
                 decode_record(value).is_ok_and(|row: LossParts| row.is_expired(period))
+            }
+            table if table == Table::Transit as u8 => {
+                TransitRow::decode(value).is_ok_and(|row| row.is_expired(period))
             }
             table if table == Table::OutdatedWriter as u8 => {
                 decode_record(value).is_ok_and(|row_period: i64| row_period < period - 1)

@@ -31,12 +31,30 @@ pub struct Observed {
 
 /// The position of the second number in the `counter` of a receipt.
 const OVERLAP_OFFSET: u32 = 28;
+/// Set in the `counter` of a receipt whose writer saw an acceptance of one of its lines without the offer.
+const EARLY_ACCEPTANCE_BIT: u64 = 1 << (OVERLAP_OFFSET - 1);
 
 impl Observed {
     /// For a receipt, returns the number of earlier receipts of its shipment.
     #[inline]
     pub(crate) fn get_receipt_count(&self) -> u64 {
-        self.counter.unwrap_or(0) % (1 << OVERLAP_OFFSET)
+        self.counter.unwrap_or(0) % EARLY_ACCEPTANCE_BIT
+    }
+
+    /// For a receipt, returns whether it has the [`EARLY_ACCEPTANCE_BIT`].
+    pub(crate) fn follows_early_acceptance(&self) -> bool {
+        self.counter.unwrap_or(0) & EARLY_ACCEPTANCE_BIT != 0
+    }
+
+    /// Sets that bit, after [`Self::set_receipt_counts`].
+    pub(crate) fn record_early_acceptance(&mut self) {
+        self.counter = Some(self.counter.unwrap_or(1 << OVERLAP_OFFSET) | EARLY_ACCEPTANCE_BIT);
+    }
+
+    /// For a dispatch, records that its writer saw a short acceptance end one of its lines. The `counter` becomes 1, or
+    /// 2 for a [prompt claim](Operation::is_prompt_claim).
+    pub(crate) fn record_short_acceptance(&mut self) {
+        self.counter = Some(1 + u64::from(self.counter.is_some()));
     }
 
     /// Returns how many of those may have one of its items. Rules version 5 does not record that.

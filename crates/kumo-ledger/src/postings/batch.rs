@@ -149,6 +149,8 @@ impl Batch {
         rows: &mut ReplayRows<'_>,
     ) -> bool {
         match bytes.first() {
+            // A placeholder voids the entry that it replaces.
+            None => return is_rejected,
             Some(tag::TASK_CREATE..=tag::TASK_HANDOFF) => return false,
             Some(
                 tag::STOCK_RECEIVE..=tag::STOCK_ADJUST | tag::HANDOFF_OFFER..=tag::HANDOFF_CANCEL,

@@ -189,11 +189,9 @@ impl<'a> Replay<'a> {
             };
             let mut executor = Executor::new(entry.operation, context, &mut self.rows);
             executor.is_receipt_posted = Some(&is_receipt_posted);
-            let needs_effects = operations.iter().any(|operation| {
-                !matches!(operation.action, Action::Move(_))
-                    || operation.as_dispatch().is_some()
-                    || (operation.type_tag == tag::HANDOFF_ACCEPT
-                        && operation.observed.instance.is_none())
+            let needs_effects = operations.iter().any(|operation| match &operation.action {
+                Action::Move(movement) => movement.shipment().is_some(),
+                _ => true,
             });
             executor.effects = needs_effects.then_some(&mut effects);
             // A check may fail on a row that the replay does not keep.

@@ -335,8 +335,8 @@ impl<'a> ReplayRows<'a> {
                     .iter()
                     .any(|site| is_site_selected(self.selected_keys, site))
             });
-            row.value =
-                (!transit.lines.is_empty()).then(|| SmallVec::from_slice(&transit.encode()));
+            row.value = (!transit.lines.is_empty() || !transit.records.is_empty())
+                .then(|| SmallVec::from_slice(&transit.encode()));
         }
     }
 

@@ -113,6 +113,9 @@ impl Preparer<'_> {
                     .take_if(|_| operation.type_tag == tag::SHIPMENT_RECEIVE);
                 let transit_slot = transit.as_ref().map(|&(slot, _)| slot);
                 self.check_movement_names(movement, transit_slot, waybill_instance)?;
+                if operation.type_tag == tag::SHIPMENT_DISPATCH {
+                    self.check_destination(movement);
+                }
                 self.observe_stock(movement, observed);
                 if operation.type_tag == tag::STOCK_ADJUST {
                     self.observe_adjustment(movement, observed);

@@ -9,9 +9,9 @@ use super::Preparer;
 use crate::operation::{
     Action, Instance, Movement, MovementKind, Observed, Operation, Posting, Shipment, Target,
 };
-use crate::reason::{ALREADY_EXISTS, NOT_FOUND};
+use crate::reason::{ALREADY_EXISTS, NOT_FOUND, UNKNOWN_SITE};
 use crate::rows::{
-    EndedWaybill, GoodsDigest, ReceiptRow, RecountCauses, TransitRow, decode_record,
+    EndedWaybill, GoodsDigest, ReceiptRow, RecountCauses, TransitLine, TransitRow, decode_record,
 };
 use crate::rules::{compute_digests, quote_name};
 use crate::shipment_code::ShipmentCode;
@@ -61,6 +61,20 @@ impl Preparer<'_> {
         })
     }
 
+    /// A report would list the goods of a `dispatch` to its own source as issued and as received.
+    pub(super) fn check_destination(&mut self, dispatch: &Movement<'_>) {
+        if let Some(Shipment { from, to, .. }) = dispatch.shipment()
+            && from == to
+        {
+            self.executor.reject(UNKNOWN_SITE, || {
+                format!(
+                    "`from` and `to` are both {}; give another destination",
+                    quote_name(to)
+                )
+            });
+        }
+    }
+
     /// `value` is the shipment's transit row, which is in `slot`.
     pub(super) fn observe_shipment(
         &mut self,
@@ -75,12 +89,16 @@ impl Preparer<'_> {
             if !is_in_transit {
                 self.check_early_receipt(shipment, &row, observed);
             }
-            return self.observe_receipt(
-                movement,
-                shipment,
-                is_in_transit.then_some(&row),
-                observed,
-            );
+            self.observe_receipt(movement, shipment, is_in_transit.then_some(&row), observed);
+            return self.observe_line_records(movement, shipment, &row, observed);
+        }
+        let has_short_acceptance = |line: TransitLine<'_>| {
+            let record = row.find_record(&line, self.executor.period);
+            (record.and_then(|record| record.receipt))
+                .is_some_and(|receipt| receipt.is_acceptance && receipt.compute_loss() > 0)
+        };
+        if movement.transit_postings().any(has_short_acceptance) {
+            observed.record_short_acceptance();
         }
         if let Some(shipment) = movement.shipment()
             && self.is_received_code(shipment, &row)
@@ -100,6 +118,33 @@ impl Preparer<'_> {
                 && self.executor.find_stock(posting.key).was_counted()
             {
                 observed.recount_causes |= RecountCauses::LATE_DISPATCH;
+            }
+        }
+    }
+
+    /// Compares `receipt` with the records of its lines in the transit `row`.
+    fn observe_line_records(
+        &mut self,
+        receipt: &Movement<'_>,
+        shipment: Shipment<'_>,
+        row: &TransitRow<'_>,
+        observed: &mut Observed,
+    ) {
+        for (posting, line) in receipt.transit_postings().zip(receipt.lines.iter()) {
+            let Some(record) = row.find_record(&posting, self.executor.period) else {
+                continue;
+            };
+            if (record.receipt).is_some_and(|previous| previous.missing_offer_count > 0) {
+                observed.record_early_acceptance();
+            }
+            // Only the end of a handoff has an `instance`. It expects the whole line.
+            if record.has_several_dispatches
+                && observed.instance.is_some()
+                && line.quantity < line.expected
+            {
+                self.executor.reject(NOT_FOUND, || format!(
+                    "several trips named {} carry {} together; record this one with `shipment.receive`, and give its `expected`",
+                    quote_name(shipment.name), line.expected));
             }
         }
     }

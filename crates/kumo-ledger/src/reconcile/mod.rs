@@ -65,6 +65,8 @@ struct WatchedRow {
     version: RowVersion,
     /// When it last changed, if it has not been replayed since.
     changed_at: Option<Duration>,
+    /// Its counts since it was last replayed.
+    new_count_total: usize,
     /// The clocks whose new evidence may change the result of its last replay.
     unverified_clocks: BTreeSet<WriterClock>,
 }
@@ -89,20 +91,26 @@ impl StockReconciler {
         }
     }
 
-    /// `has_new_count` is set under rules version 6, if an entry since the last call has counted the row.
+    /// `new_count_total` is the number of the row's counts under rules version 6 since the last call.
     fn observe_row(
         &mut self,
         key: &[u8],
         row: &StockRow,
-        has_new_count: bool,
+        new_count_total: usize,
         period: i64,
         now: Duration,
     ) {
         let is_unchanged =
             |watched: &WatchedRow| RowVersion::new(row, watched.version.period) == watched.version;
         // A replay cannot improve a row that has only other causes, and would misplace a stale count.
-        let needs_variances =
-            row.causes.is_empty() && has_new_count && row.last_count.has_unknown_variance();
+        let watched = self.rows.get_mut(key);
+        let old_count_total = watched.map_or(0, |watched| {
+            watched.new_count_total += new_count_total;
+            watched.new_count_total - new_count_total
+        });
+        // A second count hides that the first has cleared a flag.
+        let needs_variances = row.causes.is_empty()
+            && new_count_total > usize::from(!row.last_count.has_unknown_variance());
         if !row.causes.contains(RecountCauses::CONCURRENT) && !needs_variances {
             if self
                 .rows
@@ -117,6 +125,7 @@ impl StockReconciler {
                 WatchedRow {
                     version: RowVersion::new(row, period),
                     changed_at: Some(now),
+                    new_count_total: old_count_total + new_count_total,
                     unverified_clocks: BTreeSet::new(),
                 },
             );
@@ -137,7 +146,7 @@ impl StockReconciler {
                     && row.causes.contains(RecountCauses::CONCURRENT)
                 {
                     self.rows.extend(old_rows.remove_entry(key));
-                    self.observe_row(key, &row, false, history.writer.periods.current(), now);
+                    self.observe_row(key, &row, 0, history.writer.periods.current(), now);
                 }
                 ControlFlow::Continue(())
             })
@@ -150,15 +159,17 @@ impl StockReconciler {
         positions: Range<u64>,
         now: Duration,
     ) -> Result<(), ViewError> {
-        let (mut keys, mut sampled_clocks) = (BTreeMap::<_, bool>::new(), BTreeSet::new());
+        let (mut keys, mut sampled_clocks) = (BTreeMap::<_, usize>::new(), BTreeSet::new());
         history.order.visit_entries(positions, &mut |entry| {
             // A malformed entry changes no row, so what it names is only read in vain.
             let _ = visit_operations(entry.operation, |operation| {
                 visit_stock_keys(operation, &mut |stock| {
                     *keys
                         .entry(Table::Stock.encode_key(&stock.names()))
-                        .or_default() |= matches!(operation.action, Action::Count(_))
-                        && entry.rules_version >= crate::RULES_VERSION_6;
+                        .or_default() += usize::from(
+                        matches!(operation.action, Action::Count(_))
+                            && entry.rules_version >= crate::RULES_VERSION_6,
+                    );
                 });
             });
             let evidence =
@@ -169,11 +180,11 @@ impl StockReconciler {
             }));
             Ok(())
         })?;
-        for (key, &has_new_count) in &keys {
+        for (key, &new_count_total) in &keys {
             self.observe_row(
                 key,
                 &read_row(history, key)?,
-                has_new_count,
+                new_count_total,
                 history.writer.periods.current(),
                 now,
             );
@@ -227,16 +238,18 @@ impl Reconciler for StockReconciler {
         clocks: &HubClocks,
         now: Duration,
     ) -> Result<Vec<Vec<u8>>, ViewError> {
-        let mut rows = Vec::new();
+        let (mut rows, mut new_count_totals) = (Vec::new(), BTreeMap::new());
         // A plan for scattered rows reads most of the index, so it also takes those that a merge flagged last.
-        for (key, _) in self.rows.extract_if(.., |_, watched| {
+        for (key, watched) in self.rows.extract_if(.., |_, watched| {
             watched
                 .changed_at
                 .is_some_and(|time| time + MERGE_END_INTERVAL <= now)
         }) {
             let row = read_row(history, &key)?;
             let needs_replay = row.causes.contains(RecountCauses::CONCURRENT)
-                || (row.causes.is_empty() && row.last_count.has_unknown_variance());
+                || (row.causes.is_empty()
+                    && (row.last_count.has_unknown_variance() || watched.new_count_total > 1));
+            new_count_totals.insert(key.clone(), watched.new_count_total);
             rows.extend(needs_replay.then_some((key, row)));
         }
         let request = IndexRequest {
@@ -254,6 +267,7 @@ impl Reconciler for StockReconciler {
                 index,
                 first_checkpoint,
                 &rows,
+                &new_count_totals,
                 clocks,
                 max_posting_count,
             )
@@ -278,6 +292,7 @@ impl Reconciler for StockReconciler {
                 WatchedRow {
                     version,
                     changed_at,
+                    new_count_total: 0,
                     unverified_clocks,
                 },
             );

@@ -42,12 +42,13 @@ pub(super) struct Plan {
 }
 
 /// Replays the stock `rows`, which are those of `history` by ascending key. `first_checkpoint` is the first that `index`
-/// covers, if history has a gap.
+/// covers, if history has a gap. `new_count_totals` has the number of counts of each row since its last replay.
 pub(super) fn plan_reconciles(
     history: &ConfirmedHistory<'_>,
     index: &PostingIndex<'_>,
     first_checkpoint: Option<u64>,
     rows: &[(Vec<u8>, StockRow)],
+    new_count_totals: &BTreeMap<Vec<u8>, usize>,
     hub_clocks: &HubClocks,
     max_posting_count: usize,
 ) -> Result<Plan, ViewError> {
@@ -60,9 +61,9 @@ pub(super) fn plan_reconciles(
     };
     for rows in rows.chunk_by(|(first, _), (second, _)| get_item_key(first) == get_item_key(second))
     {
-        for ((key, row), row_history) in rows
-            .iter()
-            .zip(reader.read_item(rows, plan.divides_deltas)?)
+        for ((key, row), row_history) in
+            rows.iter()
+                .zip(reader.read_item(rows, new_count_totals, plan.divides_deltas)?)
         {
             let records = &row_history.records;
             if first_checkpoint.is_some_and(|index| !records.starts_after(index)) {

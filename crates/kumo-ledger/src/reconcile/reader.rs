@@ -1,5 +1,6 @@
 //! Reads the records of the lots of one item from the posting index, in up to three passes.
 
+use std::collections::BTreeMap;
 use std::collections::hash_map::Entry;
 
 use foldhash::HashMap;
@@ -133,6 +134,7 @@ impl<'a> HistoryReader<'a> {
     pub fn read_item(
         &mut self,
         rows: &[(Vec<u8>, StockRow)],
+        new_count_totals: &BTreeMap<Vec<u8>, usize>,
         needs_variances: bool,
     ) -> Result<Vec<RowHistory>, ViewError> {
         let mut balances = Vec::from_iter(rows.iter().map(|_| RowPass::default()));
@@ -148,13 +150,17 @@ impl<'a> HistoryReader<'a> {
             },
         ));
         self.run_pass(Pass::Sums, rows, &mut sums)?;
-        let mut variances = Vec::from_iter((balances.iter().zip(rows)).map(|(row, (_, stock))| {
-            RowPass::new(
-                row.records
-                    .create_variance_records(stock.counts.current + stock.counts.previous)
-                    .filter(|_| needs_variances),
-            )
-        }));
+        let mut variances =
+            Vec::from_iter((balances.iter().zip(rows)).map(|(row, (key, stock))| {
+                RowPass::new(
+                    row.records
+                        .create_variance_records(
+                            stock.counts.current + stock.counts.previous,
+                            new_count_totals[key],
+                        )
+                        .filter(|_| needs_variances),
+                )
+            }));
         self.run_pass(Pass::Variances, rows, &mut variances)?;
         let passes = balances.into_iter().zip(sums).zip(variances);
         Ok(Vec::from_iter(passes.map(

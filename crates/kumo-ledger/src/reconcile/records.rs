@@ -70,6 +70,8 @@ pub(super) struct RowRecords {
     variance_start: Option<u64>,
     /// Until a count precedes this checkpoint, `variance_start` extends to what the writer of each posting had seen.
     previous_count_index: Option<u64>,
+    /// That count must also precede this many others, which no replay has read.
+    new_count_total: usize,
     /// Whether an entry has a posted void, which an earlier decision on it may have made wrong.
     pub has_repeated_decision: bool,
     /// Whether a posting of earlier rules is omitted.
@@ -99,8 +101,12 @@ impl RowRecords {
     }
 
     /// Returns empty records that also collect the counts which the writers of these may have missed, if there can be any.
-    /// `recent_count` is the number of the row's counts in two periods.
-    pub fn create_variance_records(&self, recent_count: u64) -> Option<Self> {
+    /// `recent_count` is the number of the row's counts in two periods, and `new_count_total` of those since its last replay.
+    pub fn create_variance_records(
+        &self,
+        recent_count: u64,
+        new_count_total: usize,
+    ) -> Option<Self> {
         // The writers of these counts may have seen the row before a reconcile of an earlier one.
         let needs_previous_count = recent_count > self.counts.len() as u64;
         let start = self
@@ -113,6 +119,7 @@ impl RowRecords {
             || Self {
                 variance_start: Some(variance_start),
                 previous_count_index: needs_previous_count.then_some(variance_start),
+                new_count_total,
                 ..Self::default()
             },
         )
@@ -321,8 +328,10 @@ impl RowRecords {
         } else {
             self.add_seen_count(origin.checkpoint_count);
         }
-        self.previous_count_index
-            .take_if(|index| origin.checkpoint_index < *index);
+        if self.counts.len() >= self.new_count_total {
+            self.previous_count_index
+                .take_if(|index| origin.checkpoint_index < *index);
+        }
         self.counts.push(count);
     }
 

@@ -40,6 +40,13 @@ impl DecisionRow {
         row.is_none_or(|row| !row.amended_lines.is_empty())
     }
 
+    /// Replaces the figures of the line that `line` names.
+    pub(crate) fn set_amended_line(&mut self, line: AmendedLine) {
+        self.amended_lines
+            .retain(|other| other.indexes != line.indexes);
+        self.amended_lines.push(line);
+    }
+
     /// Returns the key of the row for entry `id`.
     pub fn encode_key(id: EntryId) -> [u8; 25] {
         let mut key = kumo_view::Conflict::encode_key(id);

@@ -5,6 +5,7 @@
 
 mod decision;
 mod last_count;
+mod line_record;
 mod loss;
 mod policy;
 mod receipt_digests;
@@ -22,6 +23,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::decision::{AcceptanceSources, AmendedLine, DecisionRow};
 pub(crate) use self::last_count::{LastCount, RECORDING_MARGIN_SECONDS, Recording};
+pub use self::line_record::{LastReceipt, LineRecord};
 pub use self::loss::LossParts;
 pub use self::policy::{EscrowRow, HoldRow, ItemRow, LotRow, PolicyCounts, ProtectionRow, SiteRow};
 pub(crate) use self::receipt_digests::{GoodsDigest, ReceiptDigests};
@@ -31,7 +33,7 @@ pub use self::site_limits::{SiteLimit, SiteLimits, compute_key_id};
 pub use self::stock::{Counter, RecountCauses, StockRow, WriterPeriod};
 pub use self::task::Task;
 pub(crate) use self::task::is_unique_name;
-pub use self::transit::{EarlyAcceptance, EndedWaybill, ReceiptRow, TransitLine, TransitRow};
+pub use self::transit::{EndedWaybill, ReceiptRow, TransitLine, TransitRow};
 
 /// The first byte of a key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -2,19 +2,19 @@
 
 use kumo_ledger_frozen::formats::{Identity, Route, RowBuffer, emit_varint};
 use kumo_log::codec::{decode_zigzag, encode_zigzag, read_bytes, read_varint};
-use kumo_log::{DecodeError, EntryId, codec};
+use kumo_log::{DecodeError, codec};
 use serde::{Deserialize, Serialize};
 use smallvec::{SmallVec, smallvec};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::stock::{decode_integers, encode_integers};
-use super::{Counter, ReceiptDigests, ReceiptItems, StockKey, Table};
+use super::{Counter, LineRecord, ReceiptDigests, ReceiptItems, StockKey, Table};
 use crate::shipment_code::ShipmentCode;
 
 /// The most final digits of a shipment's name that are its serial number in the key of a [`ReceiptRow`].
 const MAX_SERIAL_DIGITS: usize = 6;
-/// Precedes the [early acceptances](EarlyAcceptance), and those the waybill. No UTF-8 text has this byte.
-const EARLY_ACCEPTANCE_PREFIX: u8 = 0xff;
+/// Precedes the [records](LineRecord), and those the waybill. No UTF-8 text has this byte.
+const RECORDS_PREFIX: u8 = 0xff;
 /// Precedes the waybill after an amendment of the dispatch. No UTF-8 text has this byte either.
 const AMENDED_DISPATCH_PREFIX: u8 = 0xfe;
 
@@ -62,17 +62,6 @@ impl<'a> TransitLine<'a> {
     }
 }
 
-/// A `handoff.accept` whose offer is not ordered yet.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct EarlyAcceptance {
-    /// Its entry.
-    pub id: EntryId,
-    /// Its index in [`Target::operations`](crate::operation::Target::operations).
-    pub target_index: usize,
-    /// The [hash](TransitLine::hash_names) of its line.
-    pub line_hash: u64,
-}
-
 /// The transit accounts with one name.
 #[derive(Clone, Default)]
 pub struct TransitRow<'a> {
@@ -82,8 +71,8 @@ pub struct TransitRow<'a> {
     pub lines: Vec<TransitLine<'a>>,
     /// The label of the last dispatch that had one.
     pub waybill: Option<&'a [u8]>,
-    /// From rules version 6 on, the acceptance of each line that has no other posting.
-    pub early_acceptances: Vec<EarlyAcceptance>,
+    /// From rules version 6 on, at most one for each line. They can outlast the `lines`.
+    pub records: Vec<LineRecord>,
     /// From rules version 6 on, whether the last dispatch is amended. Its receipts may expect more than it has.
     pub has_amended_dispatch: bool,
 }
@@ -113,10 +102,8 @@ impl<'a> TransitRow<'a> {
             lines.push(line);
         }
         let has_amended_dispatch = value.first() == Some(&AMENDED_DISPATCH_PREFIX);
-        let (early_acceptances, label) = match &value[has_amended_dispatch.into()..] {
-            [EARLY_ACCEPTANCE_PREFIX, record @ ..] => {
-                codec::decode_prefix("early acceptances", record)?
-            }
+        let (records, label) = match &value[has_amended_dispatch.into()..] {
+            [RECORDS_PREFIX, bytes @ ..] => codec::decode_prefix("line records", bytes)?,
             label => (Vec::new(), label),
         };
         let waybill = Some(label).filter(|label| !label.is_empty());
@@ -124,7 +111,7 @@ impl<'a> TransitRow<'a> {
             stamp,
             lines,
             waybill,
-            early_acceptances,
+            records,
             has_amended_dispatch,
         })
     }
@@ -148,13 +135,13 @@ impl<'a> TransitRow<'a> {
             }
             previous = *line;
         }
-        let has_acceptances = !self.early_acceptances.is_empty();
-        if self.waybill.is_some() || self.has_amended_dispatch || has_acceptances {
+        let has_records = !self.records.is_empty();
+        if self.waybill.is_some() || self.has_amended_dispatch || has_records {
             value.push(0);
             value.extend(self.has_amended_dispatch.then_some(AMENDED_DISPATCH_PREFIX));
-            if has_acceptances {
-                value.push(EARLY_ACCEPTANCE_PREFIX);
-                value.extend_from_slice(&codec::encode(&self.early_acceptances));
+            if has_records {
+                value.push(RECORDS_PREFIX);
+                value.extend_from_slice(&codec::encode(&self.records));
             }
             value.extend_from_slice(self.waybill.unwrap_or_default());
         }
@@ -195,6 +182,29 @@ impl<'a> TransitRow<'a> {
     pub fn get_quantity(&self, line: &TransitLine<'_>) -> i64 {
         self.find_index(line)
             .map_or(0, |index| self.lines[index].quantity)
+    }
+
+    /// Returns the record of `line` in `period`.
+    pub(crate) fn find_record(&self, line: &TransitLine<'_>, period: i64) -> Option<&LineRecord> {
+        let line_hash = (!self.records.is_empty()).then(|| line.hash_names())?;
+        (self.records.iter())
+            .find(|record| record.line_hash == line_hash)
+            .filter(|record| !record.is_expired(period) || self.get_quantity(line) != 0)
+    }
+
+    /// Removes the records that [`Self::find_record`] ignores in `period`.
+    pub(crate) fn remove_expired_records(&mut self, period: i64) {
+        if self.records.iter().any(|record| record.is_expired(period)) {
+            let line_hashes = Vec::from_iter(self.lines.iter().map(TransitLine::hash_names));
+            (self.records).retain(|record| {
+                !record.is_expired(period) || line_hashes.contains(&record.line_hash)
+            });
+        }
+    }
+
+    /// Whether the row says no more in `period` than a missing one.
+    pub(crate) fn is_expired(&self, period: i64) -> bool {
+        self.lines.is_empty() && self.records.iter().all(|record| record.is_expired(period))
     }
 
     /// Adds the quantity of `posting` to its account, and returns the old and the new balance.

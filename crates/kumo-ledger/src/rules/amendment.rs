@@ -6,10 +6,10 @@ use super::decision::Repost;
 use super::{Executor, quote_name};
 use crate::operation::{
     Amendment, Decision, EARLIER_RULES_PERIOD, Movement, MovementKind, MovementOptions, Observed,
-    ObservedDecisions, Operation, Posting, TargetLine,
+    ObservedDecisions, Operation, Posting, Target, TargetLine,
 };
 use crate::reason::{NOT_FOUND, VOID_ENTRY_PROBLEM};
-use crate::rows::{AmendedLine, DecisionRow, RecountCauses, TransitLine, WriterPeriod};
+use crate::rows::{AmendedLine, DecisionRow, LineRecord, RecountCauses, TransitLine, WriterPeriod};
 
 impl Executor<'_> {
     /// If the target `is_open_conflict`, the amendment changes only what a correction will post.
@@ -38,9 +38,27 @@ impl Executor<'_> {
         let TargetLine {
             operation_index,
             line_index,
-            movement: old,
+            movement: mut old,
         } = line;
-        let new = amendment.build_movement(&old);
+        if let Some(quantity) =
+            self.find_forgotten_quantity(&target, &row, observed, is_open_conflict)
+        {
+            let line = &mut old.lines[0];
+            line.quantity = quantity;
+            if !matches!(old.kind, MovementKind::Receipt(_)) {
+                line.expected = quantity;
+            }
+        }
+        let (mut new, indexes) = (
+            amendment.build_movement(&old),
+            [operation_index, line_index],
+        );
+        if let (Some(quantity), None) = (amendment.quantity, amendment.expected)
+            && matches!(old.kind, MovementKind::Receipt(_))
+            && let Some(expected) = self.find_early_expected(id, indexes, &old, quantity)
+        {
+            new.lines[0].expected = expected;
+        }
         self.check_amendment(amendment, &old);
         // A lower quantity makes a receipt book a loss.
         if new.lines[0].quantity < old.lines[0].quantity {
@@ -54,7 +72,7 @@ impl Executor<'_> {
         let is_omitted = row.omitted_indexes.contains(&(operation_index as u64));
         // Its writer has missed an amendment to another quantity.
         let may_have_missed_amendment = self.has_rules_6()
-            && (row.amended_lines.iter()).any(|line| line.indexes == [operation_index, line_index])
+            && (row.amended_lines.iter()).any(|line| line.indexes == indexes)
             && ObservedDecisions::from_observed(observed)
                 .is_some_and(|observed| observed.decision_count != row.decision_count);
         let is_contradiction = old_line.quantity != new_line.quantity
@@ -70,11 +88,9 @@ impl Executor<'_> {
                 || (writer_period.is_outdated && !is_open_conflict && lacks_decisions),
             ..Repost::new(decision, writer_period, operation_index)
         };
+        let mut line_records = Vec::new();
         if repost.sign != 0 {
-            self.post_transit_difference(id, &old, &new);
-            if let Some(shipment) = old.shipment().filter(|_| amendment.expected.is_some()) {
-                self.forget_early_acceptance(shipment.name, id);
-            }
+            line_records = self.post_transit_difference(id, &old, &new);
             if new_line.quantity > new_line.expected && old_line.quantity <= old_line.expected {
                 self.flag_route(&new, RecountCauses::EXCESS_GOODS);
             }
@@ -123,9 +139,7 @@ impl Executor<'_> {
             }
         }
         if !self.is_rejected() {
-            let indexes = [operation_index, line_index];
-            row.amended_lines.retain(|line| line.indexes != indexes);
-            row.amended_lines.push(AmendedLine {
+            row.set_amended_line(AmendedLine {
                 indexes,
                 quantity: new_line.quantity,
                 expected: new_line.expected,
@@ -137,6 +151,32 @@ impl Executor<'_> {
             row.decision_count += 1;
             self.transaction.put(slot, &codec::encode(&row));
         }
+        if repost.sign != 0 {
+            self.record_amendment(
+                (id, indexes),
+                amendment,
+                operation,
+                [&old, &new],
+                &line_records,
+            );
+        }
+    }
+
+    /// Returns the quantity that the writer of an amendment saw, if the view has forgotten the decisions on `target`
+    /// that left it. `row` is what the view has.
+    fn find_forgotten_quantity(
+        &self,
+        target: &Target<'_>,
+        row: &DecisionRow,
+        observed: &Observed,
+        is_open_conflict: bool,
+    ) -> Option<u64> {
+        let is_forgotten = self.has_rules_6()
+            && !is_open_conflict
+            && row.decision_count == 0
+            && target.writer_period < self.period - 1
+            && ObservedDecisions::from_observed(observed)?.decision_count > 0;
+        observed.counter.filter(|_| is_forgotten)
     }
 
     /// What a receipt expected is no stock, so either end of its shipment may amend that.
@@ -154,13 +194,15 @@ impl Executor<'_> {
         }
     }
 
-    /// Changes transit and losses from the line of `old` to that of `new`, which the entry `id` records.
+    /// Changes transit and losses from the line of `old` to that of `new`, which the entry `id` records. Returns
+    /// the records that its transit row had.
     pub(super) fn post_transit_difference(
         &mut self,
         id: EntryId,
         old: &Movement<'_>,
         new: &Movement<'_>,
-    ) {
+    ) -> Vec<LineRecord> {
+        let mut line_records = Vec::new();
         if let Some(shipment) = old.shipment()
             && let Some((slot, _)) = self.copy_transit(shipment.name)
         {
@@ -169,12 +211,13 @@ impl Executor<'_> {
                 quantity: new.quantity - old.quantity,
                 ..old
             });
-            self.post_transit(slot, shipment.name, None, differences);
+            line_records = self.post_transit(slot, shipment.name, None, differences);
             if old.source.is_some() && self.has_rules_6() {
                 self.mark_amended_dispatch(slot);
             }
         }
         self.amend_losses(id, old, new);
+        line_records
     }
 
     /// Treats the increase of an outflow as a completed movement: it draws on a share, and the precheck checks the rest,

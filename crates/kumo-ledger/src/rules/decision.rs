@@ -10,8 +10,7 @@ use crate::operation::{
 };
 use crate::reason::{NOT_FOUND, VOID_ENTRY_PROBLEM};
 use crate::rows::{
-    DecisionRow, Recording, RecountCauses, StockKey, StockRow, TransitLine, TransitRow,
-    WriterPeriod,
+    DecisionRow, Recording, RecountCauses, StockKey, StockRow, TransitRow, WriterPeriod,
 };
 
 /// The conflict of a decision's target.
@@ -229,7 +228,7 @@ impl Executor<'_> {
                 decision_count: decision_count + 1,
                 is_void,
                 omitted_indexes,
-                // The correction of an early acceptance may have amended it.
+                // A correction may have amended what its receipt expected.
                 amended_lines: self
                     .read_decision_row(slot)
                     .map_or(amended_lines, |row| row.amended_lines),
@@ -357,6 +356,7 @@ impl Executor<'_> {
         mut repost: Repost,
     ) -> bool {
         self.check_movement_sites(movement);
+        let mut transit = None;
         if let Some(shipment) = movement.shipment().filter(|_| repost.sign != 0)
             && let Some((slot, _)) = self.copy_transit(shipment.name)
         {
@@ -376,14 +376,7 @@ impl Executor<'_> {
             } else if repost.sign > 0 {
                 self.mark_return(shipment, movement);
             }
-            let postings = movement.transit_postings().map(|line| TransitLine {
-                quantity: repost.sign * line.quantity,
-                ..line
-            });
-            match repost.sign {
-                1 => self.post_shipment(slot, shipment.name, movement, operation, Some(repost)),
-                _ => self.post_transit(slot, shipment.name, operation.find_waybill(), postings),
-            }
+            transit = Some((slot, shipment));
         }
         if repost.sign > 0
             && self.has_rules_6()
@@ -392,6 +385,12 @@ impl Executor<'_> {
             repost.sign = 0;
         }
         self.post_losses(repost.target_id, movement, &operation.observed, repost.sign);
+        if let Some((slot, shipment)) = transit {
+            match repost.sign {
+                1 => self.post_shipment(slot, shipment.name, movement, operation, Some(repost)),
+                _ => self.void_shipment(slot, shipment.name, movement, operation, repost),
+            }
+        }
         for line in movement.lines.iter() {
             let postings = [movement.get_outflow(line), movement.get_inflow(line)];
             for posting in postings.into_iter().flatten() {

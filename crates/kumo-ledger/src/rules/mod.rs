@@ -7,9 +7,9 @@ mod amendment;
 mod count;
 mod decision;
 pub(crate) mod earlier;
-mod early_acceptance;
 mod escrow;
 mod keys;
+mod line_records;
 mod loss;
 mod movement;
 mod policy;
@@ -67,7 +67,7 @@ pub struct StockEffect {
     pub loss: i64,
     /// Whether a decision undoes all or a part of its target's movement.
     pub is_negation: bool,
-    /// Whether it is only the `loss` that an offer and its early acceptance leave.
+    /// Whether it is only a `loss` by which the rules have amended what a receipt expected.
     pub is_remainder: bool,
 }
 
@@ -219,6 +219,10 @@ impl<'a> Executor<'a> {
             };
         });
         if result.is_err() {
+            // The placeholder of a destroyed entry. A writer that had the entry may have decided it.
+            if reason == Reason::WAIVED && !can_conflict && self.has_rules_6() {
+                self.void_rejected_entry();
+            }
             return can_conflict;
         }
         if can_conflict && Prefix::is_next(self.bytes) && self.record_earlier_request().is_err() {

@@ -10,7 +10,8 @@ use crate::operation::{
 };
 use crate::reason::{ALREADY_EXISTS, EXCESS_QUANTITY, NOT_FOUND, OVERFLOW};
 use crate::rows::{
-    GoodsDigest, ReceiptDigests, ReceiptRow, RecountCauses, Table, TransitLine, TransitRow,
+    GoodsDigest, LineRecord, ReceiptDigests, ReceiptRow, RecountCauses, Table, TransitLine,
+    TransitRow,
 };
 use crate::{MAX_TRANSIT_ROW_BYTES, tag};
 
@@ -98,6 +99,8 @@ impl Executor<'_> {
             self.flag_route(movement, causes & route_causes);
         }
         if !self.is_rejected() {
+            // `post_shipment` may withdraw a part of these.
+            self.post_losses(self.context.id, movement, &operation.observed, 1);
             if let Some((slot, shipment)) = transit_slot.zip(movement.shipment()) {
                 self.check_transit(slot, shipment, movement, needs_transit);
                 self.post_shipment(slot, shipment.name, movement, operation, None);
@@ -112,12 +115,11 @@ impl Executor<'_> {
                     )
                 });
             }
-            self.post_losses(self.context.id, movement, &operation.observed, 1);
         }
         if let Some((slot, is_first_of_trip)) = receipts {
             let is_complete = is_first_of_trip
                 && !self.is_rejected()
-                && transit_slot.is_some_and(|slot| self.transaction.get(slot).is_none());
+                && transit_slot.is_some_and(|slot| self.read_transit(slot).lines.is_empty());
             let digests = match is_complete {
                 true => [GoodsDigest::COMPLETE; 2],
                 false => compute_digests(movement),
@@ -240,25 +242,29 @@ impl Executor<'_> {
         self.read_transit(slot).covers(receipt.transit_postings())
     }
 
+    /// Removes the record of each line that it changes. Returns all records that the row had.
     pub(super) fn post_transit<'b>(
         &mut self,
         slot: Slot,
         name: &[u8],
         waybill: Option<&[u8]>,
         postings: impl Iterator<Item = TransitLine<'b>>,
-    ) {
+    ) -> Vec<LineRecord> {
         let old_value = RowBuffer::from_slice(self.transaction.get(slot).unwrap_or_default());
-        let mut row = TransitRow::decode(&old_value).unwrap_or_else(|_| TransitRow {
-            stamp: compute_row_stamp(name, self.context.id),
-            ..TransitRow::default()
-        });
+        let mut row = TransitRow::decode(&old_value).unwrap_or_default();
+        if row.lines.is_empty() {
+            row.stamp = compute_row_stamp(name, self.context.id);
+        }
+        row.remove_expired_records(self.period);
+        let old_records = row.records.clone();
         row.waybill = waybill.or(row.waybill);
         for posting in postings {
             let (old_quantity, new_quantity) = row.add_posting(posting);
             self.add_quantity(new_quantity, 0);
-            (row.early_acceptances).retain(|acceptance| {
-                posting.quantity == 0 || acceptance.line_hash != posting.hash_names()
-            });
+            if posting.quantity != 0 && !row.records.is_empty() {
+                let line_hash = posting.hash_names();
+                row.records.retain(|record| record.line_hash != line_hash);
+            }
             row.has_amended_dispatch &=
                 posting.quantity <= 0 || old_quantity > 0 || new_quantity <= 0;
             let change = i64::from(new_quantity < 0) - i64::from(old_quantity < 0);
@@ -280,8 +286,16 @@ impl Executor<'_> {
                 self.update_stock(key, &mut |_, row| row.may_have_stray_receipt = true);
             }
         }
-        if row.lines.is_empty() {
+        self.write_transit(slot, name, row);
+        old_records
+    }
+
+    pub(super) fn write_transit(&mut self, slot: Slot, name: &[u8], mut row: TransitRow<'_>) {
+        if row.is_expired(self.period) {
             return self.transaction.delete(slot);
+        }
+        if row.lines.is_empty() {
+            (row.stamp, row.waybill, row.has_amended_dispatch) = (0, None, false);
         }
         match row.encode() {
             value if value.len() <= MAX_TRANSIT_ROW_BYTES => self.transaction.put(slot, &value),

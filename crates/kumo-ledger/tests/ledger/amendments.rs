@@ -221,3 +221,14 @@ fn an_amendment_restores_no_other_instance_and_no_goods_that_are_gone() {
     view.write("bo", build_amendment(&draw, 1));
     assert_eq!(get_reserved(&view), 1);
 }
+
+#[test]
+fn an_amendment_that_merges_two_periods_after_one_that_it_saw_posts_only_its_difference() {
+    let mut view = View::new().with_stock(100);
+    let issue = view.write("ana", build_issue(40));
+    view.write("ana", build_amendment(&issue, 4));
+    let amendment = view.write_offline("bo", build_amendment(&issue, 5));
+    view.start_periods(2);
+    assert_eq!(view.merge(&amendment), APPLIED);
+    assert_eq!(view.get_state("north").0, 95);
+}

@@ -20,6 +20,7 @@ mod reservations;
 mod share_holders;
 mod shipment_codes;
 mod shipments;
+mod short_receipts;
 mod site_limits;
 mod spenders;
 mod stock;

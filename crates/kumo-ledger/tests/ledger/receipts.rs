@@ -5,17 +5,17 @@ use serde_json::{Value, json};
 
 use crate::fixture::*;
 
-fn build_receipt(item: &str, expected: u64, quantity: u64) -> Value {
+pub fn build_receipt(item: &str, expected: u64, quantity: u64) -> Value {
     json!({"type": "shipment.receive", "shipment": "S", "from": "north", "to": "south", "site": "south",
         "lines": [{"item": item, "expected": expected, "quantity": quantity}]})
 }
 
-fn build_dispatch(lines: &[(&str, u64)]) -> Value {
+pub fn build_dispatch(lines: &[(&str, u64)]) -> Value {
     let lines = (lines.iter()).map(|(item, quantity)| json!({"item": item, "quantity": quantity}));
     json!({"type": "shipment.dispatch", "shipment": "S", "from": "north", "to": "south", "lines": Vec::from_iter(lines)})
 }
 
-fn build_amendment(target: &Signed, quantity: u64) -> Value {
+pub fn build_amendment(target: &Signed, quantity: u64) -> Value {
     json!({"type": "entry.amend", "id": target.id.to_string(), "item": "rice", "quantity": quantity})
 }
 
@@ -398,33 +398,4 @@ fn early_receipt_applies_after_a_rejected_receipt_of_other_goods() {
         [view.merge(&rice), view.merge(&soap)],
         ["not_found", APPLIED]
     );
-}
-
-#[test]
-#[should_panic(expected = "the loss of the mistyped goods remains")]
-fn known_issue_a_dispatch_that_is_amended_concurrently_with_its_receipt_leaves_a_loss() {
-    let mut view = View::new().with_stock(100);
-    let dispatch = view.write("ana", build_dispatch(&[("rice", 100)]));
-    let amendment = view.write_offline("ana", build_amendment(&dispatch, 10));
-    view.write("bo", build_receipt("rice", 100, 10));
-    view.merge(&amendment);
-    assert_eq!(view.get_exact_balances(), [90, 10]);
-    assert_eq!(
-        view.get_loss(),
-        None,
-        "the loss of the mistyped goods remains"
-    );
-}
-
-#[test]
-#[should_panic(expected = "the acceptance ends the other trip")]
-fn known_issue_an_early_acceptance_ends_the_first_of_two_open_trips() {
-    let mut view = View::new().with_stock(100);
-    let offers = [("ana", 30), ("cy", 20)].map(|(writer, quantity)| {
-        view.write_offline(writer, build_handoff("offer", "S", quantity))
-    });
-    view.write("bo", build_handoff("accept", "S", 20));
-    assert_eq!(view.merge(&offers[0]), APPLIED);
-    view.merge(&offers[1]);
-    assert_eq!(view.get_loss(), None, "the acceptance ends the other trip");
 }

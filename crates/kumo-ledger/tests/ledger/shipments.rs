@@ -74,7 +74,7 @@ fn partial_deliveries_leave_a_loss_that_can_be_acknowledged() {
     let acknowledge = |quantity| json!({"type": "loss.acknowledge", "site": "south", "item": "rice", "quantity": quantity});
     view.assert_refused("bo", acknowledge(4), "insufficient_stock");
     view.write("bo", acknowledge(3));
-    assert_eq!(view.list_tables(), "KRss");
+    assert_eq!(view.list_tables(), "KRhss");
     view.start_periods(2);
     assert_eq!(view.list_tables(), "ss");
 }

@@ -222,6 +222,15 @@ impl Fleet {
         .position(|(other, _)| *other == id)
     }
 
+    /// Returns the view after each checkpoint, from the one that confirms the entry `id`.
+    pub fn iter_views_with_entry(&self, id: EntryId) -> impl Iterator<Item = &Replay<'static>> {
+        (self.checkpoints.iter())
+            .filter(move |checkpoint| {
+                checkpoint.cut.get_length(get_log_index(id)) > id.index as usize
+            })
+            .map(|checkpoint| &checkpoint.view)
+    }
+
     pub fn iter_confirmed_outcomes(&self) -> impl Iterator<Item = Outcome> {
         self.checkpoints
             .iter()

@@ -2,13 +2,13 @@
 
 use std::collections::BTreeMap;
 
-use kumo_ledger::rows::{Table, TransitRow, decode_record};
+use kumo_ledger::rows::{RecountCauses, Table, TransitRow, decode_record};
 use kumo_view::Outcome;
 use kumo_view::reference::Replay;
 use serde_json::json;
 
 use super::shipments::Truck;
-use super::{FIRST_DELIVERY_SEED, Feature, RecordKind, RowKey, World, iter_row_keys};
+use super::{FIRST_DELIVERY_SEED, Feature, RecordKind, RowKey, World, iter_row_keys, read_row};
 use crate::fleet::{FIRST_PERIOD_RULES_VERSION, Precheck};
 
 pub(super) fn read_loss(view: &Replay<'_>, (site, item): RowKey) -> i64 {
@@ -62,20 +62,27 @@ impl World {
             && (record.right_quantity.is_none() || record.amendments.iter().any(is_applied))
     }
 
-    /// Whether the positions from the first to the last entry of each of two trips overlap.
-    fn are_open_at_once(&self, first: &Truck, second: &Truck) -> bool {
-        let [first, second] = [first, second].map(|truck| {
-            let receipt = truck.delivery.map(|(_, index)| index);
-            let records =
-                (receipt.into_iter().chain([truck.dispatch])).map(|index| &self.records[index]);
-            let positions = records
-                .flat_map(|record| [&record.attempts, &record.corrections, &record.amendments])
-                .flatten()
-                .filter_map(|&id| self.fleet.find_confirmed_position(id));
-            let end = receipt.and(positions.clone().max());
-            positions.min().unwrap_or(0)..end.unwrap_or(usize::MAX)
+    /// Whether a `handoff.accept` of `key` may belong to another trip of its name and route, and its row has said so.
+    fn has_flagged_acceptance(&self, name: Option<&str>, (site, item): RowKey) -> bool {
+        let has_line = |truck: &&Truck| {
+            name.is_none_or(|name| name == truck.name)
+                && truck.to == site
+                && truck.lines.iter().any(|line| line.0 == item)
+        };
+        let trucks = self.trucks.iter().filter(has_line);
+        let acceptances = trucks.clone().filter_map(|truck| {
+            let is_other_trip = |other: &Truck| {
+                (&other.name, other.from) == (&truck.name, truck.from)
+                    && other.dispatch != truck.dispatch
+            };
+            let record = &self.records[truck.delivery?.1];
+            (record.operation.to_string().contains("handoff.accept")
+                && trucks.clone().any(is_other_trip))
+            .then(|| record.attempts[0])
         });
-        first.start < second.end && second.start < first.end
+        let causes = RecountCauses::STRAY_RECEIPT | RecountCauses::REPEATED_RECEIPT;
+        let mut views = acceptances.flat_map(|id| self.fleet.iter_views_with_entry(id));
+        views.any(|view| read_row(view, site, item).causes.intersects(causes))
     }
 
     /// Whether each trip with the name of `truck` is recorded once at each end.
@@ -90,22 +97,7 @@ impl World {
                 .filter(|other| other.name == truck.name)
                 .count()
                 > 1;
-            // An acceptance ends the line of whichever trip with its name, route and item is open.
-            let has_same_line = |third: &Truck| {
-                (&third.name, third.from, third.to) == (&other.name, other.from, other.to)
-                    && (third.lines.iter())
-                        .any(|line| line.0 == other.lines[0].0 && line.1 != other.lines[0].2)
-                    && third.dispatch != other.dispatch
-                    && self.are_open_at_once(other, third)
-            };
-            let is_ambiguous = receipt.is_some_and(|index| {
-                self.records[index]
-                    .operation
-                    .to_string()
-                    .contains("handoff.accept")
-            }) && self.fleet.max_rules_version > FIRST_PERIOD_RULES_VERSION
-                && self.trucks.iter().any(has_same_line);
-            !(other.has_false_receipt || is_ambiguous)
+            !other.has_false_receipt
                 && other.receipt_name == other.name
                 && receipt
                     .into_iter()
@@ -151,7 +143,8 @@ impl World {
             let line = (lines.iter())
                 .find(|line| line.names() == [from, to, item, &""].map(|name| name.as_bytes()));
             let actual = line.map_or(0, |line| line.quantity);
-            if actual != expected {
+            let key = iter_row_keys().find(|&key| key == (to, item)).unwrap();
+            if actual != expected && !self.has_flagged_acceptance(Some(name), key) {
                 return Err(format!(
                     "transit: {names:?} has {actual}, and its trucks carry {expected}"
                 ));
@@ -203,7 +196,7 @@ impl World {
         min_loss = min_loss.max(newer_loss);
         let actual = read_loss(self.fleet.confirmed_view(), key);
         self.statistics.add_events("compared losses", loss > 0);
-        match (min_loss..=max_loss).contains(&actual) {
+        match (min_loss..=max_loss).contains(&actual) || self.has_flagged_acceptance(None, key) {
             true => Ok(()),
             false => Err(format!(
                 "losses: {key:?} has {actual}, expected {min_loss} to {max_loss}"
@@ -247,6 +240,11 @@ fn an_early_receipt_of_other_goods_hides_no_repeated_receipt() {
 #[test]
 fn an_omitted_outdated_receipt_flags_its_source() {
     crate::check_seeds([3_005_017_557].into_iter());
+}
+
+#[test]
+fn an_acceptance_that_saw_the_previous_trip_of_its_name_flags_its_row() {
+    crate::check_seeds([3_005_008_649].into_iter());
 }
 
 #[test]

@@ -1,0 +1,226 @@
+//! The loss of a short receipt, after further receipts, dispatches and amendments of its line.
+
+use kumo_ledger::rows::{RecountCauses, Table};
+use kumo_log::Request;
+use kumo_view::Context;
+use serde_json::{Value, json};
+
+use crate::fixture::*;
+use crate::receipts::{build_amendment, build_dispatch, build_receipt};
+
+fn build_acceptance(quantity: u64) -> Value {
+    build_handoff("accept", "S", quantity)
+}
+
+fn build_offer(quantity: u64) -> Value {
+    build_handoff("offer", "S", quantity)
+}
+
+fn get_accounts(view: &View) -> (Vec<i64>, Option<i64>) {
+    (view.list_transit("S"), view.get_loss())
+}
+
+/// Returns the views after each merge of the entries of two writers.
+fn merge_in_each_order(view: &View, first: &[Signed], second: &[Signed]) -> Vec<View> {
+    let mut views = Vec::new();
+    for (entries, others) in [(first, second), (second, first)] {
+        if let [entry, remaining_entries @ ..] = entries {
+            let mut view = view.clone();
+            assert_eq!(view.merge(entry), APPLIED);
+            views.extend(merge_in_each_order(&view, remaining_entries, others));
+        }
+    }
+    if views.is_empty() {
+        views.push(view.clone());
+    }
+    views
+}
+
+#[test]
+fn early_parts_of_one_handoff_book_only_what_is_missing_in_each_order() {
+    let additional = merge_objects(build_acceptance(30), json!({"additional": true}));
+    let (part, accept) = (build_receipt("rice", 20, 20), build_acceptance);
+    for (receipts, expected) in [
+        (vec![accept(70), accept(30)], (vec![], None)),
+        (vec![accept(70), additional], (vec![], None)),
+        (vec![accept(50), accept(30), accept(20)], (vec![], None)),
+        (vec![accept(70), accept(20)], (vec![], Some(10))),
+        (vec![accept(70), part], (vec![10], None)),
+    ] {
+        let view = View::new().with_stock(100);
+        let mut device = view.clone();
+        let receipts = Vec::from_iter(receipts.into_iter().map(|json| device.write("bo", json)));
+        let offer = view.write_offline("ana", build_offer(100));
+        for view in merge_in_each_order(&view, &receipts, &[offer]) {
+            assert_eq!(get_accounts(&view), expected);
+            assert_eq!(view.get_exact_balances(), [0, device.get_state("south").0]);
+        }
+    }
+}
+
+#[test]
+fn early_acceptances_of_two_trips_keep_the_loss_of_the_first() {
+    for is_offer_first in [true, false] {
+        let mut view = View::new().with_stock(100);
+        let mut device = view.clone();
+        let [first, second] =
+            [27, 20].map(|quantity| device.write("bo", build_acceptance(quantity)));
+        let [offer, next_offer] =
+            [30, 20].map(|quantity| view.write_offline("ana", build_offer(quantity)));
+        let mut entries = [&first, &second, &offer];
+        entries.rotate_right(is_offer_first.into());
+        assert_eq!(entries.map(|entry| view.merge(entry)), [APPLIED; 3]);
+        assert_eq!(view.merge(&next_offer), APPLIED);
+        assert_eq!(get_accounts(&view), (vec![], Some(3)));
+    }
+}
+
+#[test]
+fn next_trip_of_a_writer_that_saw_a_short_acceptance_keeps_its_loss_and_sets_no_flag() {
+    let mut view = View::new().with_stock(100);
+    view.write("bo", build_acceptance(20));
+    view.write("ana", build_offer(30));
+    let mut early = view.clone();
+    view.write("ana", build_offer(20));
+    assert_eq!(get_accounts(&view), (vec![20], Some(10)));
+    assert_eq!(view.get_exact_balances(), [50, 20]);
+    early.write("bo", build_acceptance(5));
+    assert_eq!(get_accounts(&early), (vec![-5], Some(10)));
+}
+
+#[test]
+fn acceptance_belongs_to_the_one_of_two_open_trips_that_has_its_quantity() {
+    for (quantity, expected) in [(20, (vec![30], None)), (25, (vec![25], Some(10)))] {
+        let mut view = View::new().with_stock(100);
+        let offers =
+            [30, quantity].map(|quantity| view.write_offline("ana", build_offer(quantity)));
+        view.write("bo", build_acceptance(20));
+        assert_eq!(offers.map(|offer| view.merge(&offer)), [APPLIED; 2]);
+        assert_eq!(get_accounts(&view), expected);
+        assert_eq!(view.get_state("south"), (20, RecountCauses::STRAY_RECEIPT));
+    }
+}
+
+#[test]
+fn acceptance_does_not_end_a_line_that_has_two_trips() {
+    let mut view = View::new().with_stock(100);
+    let acceptance = view.write_offline("bo", build_acceptance(20));
+    let conflict = view.write_offline("cy", build_offer(20));
+    view.write("ana", build_offer(30));
+    assert_eq!(view.merge(&conflict), "already_exists");
+    view.write("ana", build_decision("conflict.correct", &conflict));
+    view.assert_refused("bo", build_acceptance(20), "not_found");
+    assert_eq!(view.merge(&acceptance), APPLIED);
+    assert_eq!(get_accounts(&view), (vec![30], None));
+}
+
+#[test]
+fn amended_early_acceptance_has_no_excess_and_no_false_loss() {
+    for (quantities, offered, loss) in [
+        ([27, 29], 30, Some(1)),
+        ([27, 30], 30, None),
+        ([30, 27], 27, None),
+    ] {
+        let view = View::new().with_stock(100);
+        let mut device = view.clone();
+        let acceptance = device.write("bo", build_acceptance(quantities[0]));
+        let amendment = device.write("bo", build_amendment(&acceptance, quantities[1]));
+        let offer = view.write_offline("ana", build_offer(offered));
+        for view in merge_in_each_order(&view, &[acceptance, amendment], &[offer]) {
+            assert_eq!(
+                view.get_exact_balances(),
+                [100 - offered as i64, quantities[1] as i64]
+            );
+            assert_eq!(get_accounts(&view), (vec![], loss));
+        }
+    }
+}
+
+#[test]
+fn dispatch_that_is_amended_concurrently_with_its_receipt_leaves_only_the_real_loss() {
+    for (amended, received, loss) in [(10, 10, None), (10, 8, Some(2)), (0, 0, None)] {
+        for is_receipt_mistyped in [false, true] {
+            let mut view = View::new().with_stock(100);
+            let dispatch = view.write("ana", build_dispatch(&[("rice", 100)]));
+            let amendment = view.write_offline("ana", build_amendment(&dispatch, amended));
+            let (mut device, quantity) = (
+                view.clone(),
+                if is_receipt_mistyped { 100 } else { received },
+            );
+            let mut entries = vec![device.write("bo", build_receipt("rice", 100, quantity))];
+            if is_receipt_mistyped {
+                entries.push(device.write("bo", build_amendment(&entries[0], received)));
+            }
+            for mut view in merge_in_each_order(&view, &entries, &[amendment]) {
+                assert_eq!(get_accounts(&view), (vec![], loss));
+                assert_eq!(
+                    view.get_exact_balances(),
+                    [100 - amended as i64, received as i64]
+                );
+                view.write("ana", build_amendment(&dispatch, 100));
+                assert_eq!(get_accounts(&view), (vec![], Some(100 - received as i64)));
+            }
+        }
+    }
+}
+
+#[test]
+fn early_acceptance_belongs_to_the_offer_that_replaces_a_reversed_one() {
+    let mut view = View::new().with_stock(100);
+    view.write("bo", build_acceptance(9));
+    let offer = view.write("ana", build_offer(100));
+    view.write("ana", build_decision("entry.reverse", &offer));
+    assert_eq!(get_accounts(&view), (vec![-9], None));
+    view.write("ana", build_offer(10));
+    assert_eq!(get_accounts(&view), (vec![], Some(1)));
+}
+
+#[test]
+fn transit_row_of_a_short_receipt_is_collected_after_two_periods() {
+    let mut view = View::new().with_stock(100);
+    view.write("ana", build_dispatch(&[("rice", 100)]));
+    view.write("bo", build_receipt("rice", 100, 10));
+    view.start_periods(2);
+    assert_eq!(view.get_value(Table::Transit, &["S"]), None);
+}
+
+#[test]
+fn decision_on_a_destroyed_receipt_withdraws_no_other_loss() {
+    let mut view = View::new().with_stock(200);
+    view.write("ana", build_dispatch(&[("rice", 100)]));
+    view.write("bo", build_receipt("rice", 100, 40));
+    view.write("ana", build_dispatch(&[("rice", 30)]));
+    let mut device = view.clone();
+    let receipt = device.write("bo", build_receipt("rice", 30, 3));
+    let writer = view.build_writer("bo");
+    let (context, request) = (
+        Context::new(receipt.id, &writer),
+        Some(Request::Placeholder),
+    );
+    view.replay.apply_request(&context, request, &[], false);
+    for decision in [
+        build_amendment(&receipt, 30),
+        build_decision("entry.reverse", &receipt),
+    ] {
+        let mut view = view.clone();
+        assert_eq!(
+            view.merge(&device.write_offline("bo", decision)),
+            "not_found"
+        );
+        assert_eq!(get_accounts(&view), (vec![30], Some(60)));
+        let (balance, causes) = view.get_state("south");
+        assert_eq!(
+            (balance, causes.contains(RecountCauses::DECISION)),
+            (40, true)
+        );
+    }
+}
+
+#[test]
+fn precheck_refuses_a_dispatch_to_its_own_source() {
+    let dispatch = merge_objects(build_dispatch(&[("rice", 1)]), json!({"to": "north"}));
+    let message = View::new()
+        .with_stock(1)
+        .assert_refused("ana", dispatch, "unknown_site");
+    assert!(message.contains("both `north`"), "{message}");
+}
