@@ -260,16 +260,24 @@ impl Application for Ledger {
         }
     }
 
+    fn list_restrictions(&self, rows: &dyn Rows) -> Result<Vec<String>, ViewError> {
+        match has_earlier_rules(rows) {
+            true => Ok(Vec::new()),
+            false => crate::escrow::list_protected_items(rows),
+        }
+    }
+
     fn requires_precheck(
         &self,
         bytes: &[u8],
         outcome: Outcome,
         writer: &Writer,
         rows: &dyn Rows,
+        restrictions: &[String],
     ) -> Result<bool, ViewError> {
         match outcome.is_applied() {
             _ if has_earlier_rules(rows) => Ok(false),
-            true => crate::prepare::takes_protected_stock(bytes, rows),
+            true => crate::prepare::takes_protected_stock(bytes, rows, restrictions),
             false => crate::prepare::names_foreign_protected_stock(bytes, writer, rows),
         }
     }

@@ -87,6 +87,14 @@ pub(crate) fn plan_shares(
     Ok(operations)
 }
 
+/// Returns the names of the protected items, sorted.
+pub(crate) fn list_protected_items(rows: &dyn Rows) -> Result<Vec<String>, ViewError> {
+    let items = Policies::load(rows, &Membership::default())?.protected_items;
+    Ok(Vec::from_iter(
+        (items.iter()).map(|item| String::from_utf8_lossy(item).into()),
+    ))
+}
+
 /// Returns the sites that have stock rows. It reads one row of each.
 fn list_stock_sites(rows: &dyn Rows) -> Result<BTreeSet<Vec<u8>>, ViewError> {
     let (mut sites, mut start) = (BTreeSet::new(), vec![Table::Stock as u8]);

@@ -37,6 +37,7 @@ fn precheck_entry(
         membership: reader.chain().membership(),
         can_write: &|name| reader.chain().membership().can_write(name),
         may_lack_own_writes: false,
+        restrictions: &[],
         writer_role_start: 0,
         read_operation: &|_| Ok(None),
     };

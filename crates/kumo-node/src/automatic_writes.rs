@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 use kumo_replica::RequestError;
 use kumo_view::{ViewKind, Writer};
 
+use crate::restrictions::RestrictionRecord;
 use crate::{Node, NodeError, WriteOptions};
 
 const MIN_INTERVAL: Duration = Duration::from_secs(1);
@@ -14,7 +15,10 @@ const MAX_IDLE_INTERVAL: Duration = Duration::from_secs(60);
 const INTERVAL_FACTOR: u32 = 200;
 
 /// Runs until `get_node` returns `None`, or the node has stopped.
-pub(crate) async fn save_automatic_writes(get_node: impl Fn() -> Option<Node>) {
+pub(crate) async fn save_automatic_writes(
+    get_node: impl Fn() -> Option<Node>,
+    mut record: RestrictionRecord,
+) {
     let (mut interval, mut last_run) = (MIN_INTERVAL, None::<(_, Instant)>);
     loop {
         tokio::time::sleep(interval).await;
@@ -61,15 +65,20 @@ pub(crate) async fn save_automatic_writes(get_node: impl Fn() -> Option<Node>) {
                 site.as_deref(),
                 &refused_operation,
             )?);
-            Ok::<_, kumo_view::ViewError>(operations)
+            Ok::<_, kumo_view::ViewError>((operations, application.list_restrictions(&reader)?))
         };
-        let Ok(operations) = tokio::task::spawn_blocking(plan).await else {
+        let Ok(plan) = tokio::task::spawn_blocking(plan).await else {
             return;
         };
         interval = (start.elapsed() * INTERVAL_FACTOR).clamp(MIN_INTERVAL, MAX_IDLE_INTERVAL);
         last_run = Some((state, start));
-        let result = match operations {
-            Ok(operations) => save_accepted_operations(&node, &operations).await,
+        let result = match plan {
+            // The operations may acknowledge a restriction.
+            Ok((operations, restrictions)) => {
+                node.shared().view.set_restrictions(&restrictions);
+                record.store_names(restrictions).await;
+                save_accepted_operations(&node, &operations).await
+            }
             Err(error) => Err(error.into()),
         };
         if let Err(error) = result {

@@ -59,6 +59,7 @@ mod origin;
 mod receipts;
 mod recovery;
 mod repeated_writes;
+mod restrictions;
 mod rules_upgrade;
 mod runtime;
 mod searches;

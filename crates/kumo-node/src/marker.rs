@@ -236,6 +236,10 @@ fn find_choice_path(identity: &Identity) -> Option<PathBuf> {
     Some(find_growth_path(identity)?.with_extension("choice"))
 }
 
+pub(crate) fn find_restrictions_path(identity: &Identity) -> Option<PathBuf> {
+    Some(find_growth_path(identity)?.with_extension("restrictions-1.json"))
+}
+
 /// A copy of [`DURABLE_FLAG_FILE`] beside the growth record, since a backup may predate that file.
 fn find_external_flag_path(identity: &Identity) -> Option<PathBuf> {
     Some(find_growth_path(identity)?.with_extension(DURABLE_FLAG_FILE))

@@ -116,6 +116,7 @@ impl Node {
     ) -> Result<Self, SetupError> {
         let identity = directory.read_identity()?;
         let settings = options.settings.merge(directory.read_settings()?);
+        let record_path = crate::marker::find_restrictions_path(&identity);
         let node = Self::start_with(
             directory,
             identity,
@@ -125,7 +126,10 @@ impl Node {
         )?;
         let weak_inner = Arc::downgrade(&node.inner);
         let get_node = move || weak_inner.upgrade().map(|inner| Self { inner });
-        tokio::spawn(crate::automatic_writes::save_automatic_writes(get_node));
+        let record = crate::restrictions::RestrictionRecord::open(record_path, &node.shared().view);
+        tokio::spawn(crate::automatic_writes::save_automatic_writes(
+            get_node, record,
+        ));
         Ok(node)
     }
 

@@ -194,6 +194,12 @@ pub trait Application: Send + Sync + 'static {
         Ok(Vec::new())
     }
 
+    /// Returns the sorted names of the restrictions in `rows` that other members rely on a node to obey. The node stores
+    /// them outside its directory before its automatic writes, and [shows them](WriterView::restrictions) after a restore.
+    fn list_restrictions(&self, _rows: &dyn Rows) -> Result<Vec<String>, ViewError> {
+        Ok(Vec::new())
+    }
+
     /// The first bytes of the keys for which [`is_expired`](Self::is_expired) may be true.
     fn list_expiring_prefixes(&self, _rules_version: u32) -> &'static [u8] {
         &[]
@@ -227,13 +233,15 @@ pub trait Application: Send + Sync + 'static {
     }
 
     /// Whether the [`Refusal`](crate::Refusal) of the prepared `operation` also binds a write without a precheck. `outcome`
-    /// is the one that `writer` sees, and `rows` are those before the write. Only its writer asks, so this is no part of the rules.
+    /// is the one that `writer` sees, and `rows` are those before the write. `restrictions` are
+    /// [those of the precheck](WriterView::restrictions). Only its writer asks, so this is no part of the rules.
     fn requires_precheck(
         &self,
         _operation: &[u8],
         _outcome: Outcome,
         _writer: &Writer,
         _rows: &dyn Rows,
+        _restrictions: &[String],
     ) -> Result<bool, ViewError> {
         Ok(false)
     }

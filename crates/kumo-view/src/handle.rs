@@ -102,6 +102,8 @@ pub(crate) struct Shared {
     pub are_guarantees_suspended: AtomicBool,
     /// See [`ViewHandle::set_loss_checkpoint_count`].
     pub loss_checkpoint_count: AtomicU64,
+    /// See [`ViewHandle::set_restrictions`].
+    pub restrictions: RwLock<Arc<[String]>>,
     /// See [`ViewReader::take_refused_operation`].
     pub refused_operation: Mutex<Vec<u8>>,
     listener: OnceLock<Box<dyn Fn() + Send + Sync>>,
@@ -136,6 +138,7 @@ impl Shared {
             has_revocation: AtomicBool::new(false),
             are_guarantees_suspended: AtomicBool::new(false),
             loss_checkpoint_count: AtomicU64::new(0),
+            restrictions: RwLock::default(),
             refused_operation: Mutex::default(),
             listener: OnceLock::new(),
             write_lock: Mutex::default(),
@@ -334,6 +337,11 @@ impl ViewHandle {
     /// Call it before the suspension of guarantees ends.
     pub fn set_loss_checkpoint_count(&self, checkpoint_count: u64) {
         (self.shared.loss_checkpoint_count).store(checkpoint_count, Ordering::SeqCst);
+    }
+
+    /// Sets the [restrictions](crate::WriterView::restrictions) that a precheck gets while guarantees are suspended.
+    pub fn set_restrictions(&self, names: &[String]) {
+        *self.shared.restrictions.write() = names.into();
     }
 
     /// Shows the views that waited for the syncs up to `sync_number`.

@@ -23,6 +23,8 @@ pub struct WriterView<'a> {
     pub can_write: &'a dyn Fn(&str) -> bool,
     /// Whether the view may lack earlier writes of this node, which has detected a wipe, a restore or damage.
     pub may_lack_own_writes: bool,
+    /// While that holds, the [restrictions](crate::Application::list_restrictions) of the node's last view before the loss.
+    pub restrictions: &'a [String],
     /// The checkpoint count from which the writer has had the writer role without interruption, and has lost no write.
     pub writer_role_start: u64,
     /// Returns an operation of the latest view. It fails with [`ViewError::Pruned`] if the node no longer stores it.

@@ -277,6 +277,7 @@ impl<'a> Replay<'a> {
             membership: &Default::default(),
             can_write: &|_| true,
             may_lack_own_writes: false,
+            restrictions: &[],
             writer_role_start: 0,
             has_unconfirmed_clock: false,
             latest: self,

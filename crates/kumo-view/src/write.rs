@@ -47,6 +47,7 @@ pub struct WriteGuard<'a> {
     has_unconfirmed_clock: bool,
     clock_offset_ms: i64,
     may_lack_own_writes: bool,
+    restrictions: Option<Arc<[String]>>,
     writer_role_start: u64,
     _lock: MutexGuard<'a, ()>,
     published: Arc<Published>,
@@ -87,6 +88,7 @@ impl<'a> WriteGuard<'a> {
             has_unconfirmed_clock: false,
             clock_offset_ms: 0,
             may_lack_own_writes,
+            restrictions: may_lack_own_writes.then(|| shared.restrictions.read().clone()),
             writer_role_start: readers[0].find_writer_role_start(&header.writer),
             readers,
             _lock: lock,
@@ -265,7 +267,13 @@ impl<'a> WriteGuard<'a> {
 
     /// See [`Application::requires_precheck`](crate::Application::requires_precheck).
     pub fn requires_precheck(&self, operation: &[u8], outcome: Outcome) -> Result<bool, ViewError> {
-        (self.application()).requires_precheck(operation, outcome, &self.writer, &self.readers[0])
+        (self.application()).requires_precheck(
+            operation,
+            outcome,
+            &self.writer,
+            &self.readers[0],
+            self.restrictions.as_deref().unwrap_or_default(),
+        )
     }
 
     /// Fails with [`ViewError::RowsTooLarge`] if a merge may make `operation` use too many stored values. It was
@@ -372,6 +380,7 @@ impl<'a> WriteGuard<'a> {
             can_write: &|name| latest.chain().membership().can_write(name),
             has_unconfirmed_clock: self.has_unconfirmed_clock,
             may_lack_own_writes: self.may_lack_own_writes,
+            restrictions: self.restrictions.as_deref().unwrap_or_default(),
             writer_role_start: self.writer_role_start,
             latest,
             confirmed,

@@ -13,9 +13,16 @@ use crate::rows::{
 use crate::rules::{describe_stock, quote_name};
 
 /// Whether the entry `bytes` takes, reserves or releases protected stock without `override_escrow`.
-pub(crate) fn takes_protected_stock(bytes: &[u8], rows: &dyn Rows) -> Result<bool, ViewError> {
-    let mut item_keys = Vec::new();
-    let mut add_item = |item: &[u8]| item_keys.push(Table::Item.encode_key(&[item]));
+pub(crate) fn takes_protected_stock(
+    bytes: &[u8],
+    rows: &dyn Rows,
+    restrictions: &[String],
+) -> Result<bool, ViewError> {
+    let (mut item_keys, mut has_restricted_item) = (Vec::new(), false);
+    let mut add_item = |item: &[u8]| {
+        has_restricted_item |= is_restricted(restrictions, item);
+        item_keys.push(Table::Item.encode_key(&[item]));
+    };
     for operation in decode_operations(bytes).unwrap_or_default() {
         match operation.action {
             Action::Move(movement)
@@ -43,7 +50,12 @@ pub(crate) fn takes_protected_stock(bytes: &[u8], rows: &dyn Rows) -> Result<boo
             _ => {}
         }
     }
-    has_protected_item(item_keys, rows)
+    Ok(has_restricted_item || has_protected_item(item_keys, rows)?)
+}
+
+/// Whether `item` was protected before this node lost data.
+fn is_restricted(restrictions: &[String], item: &[u8]) -> bool {
+    (restrictions.binary_search_by(|name| name.as_bytes().cmp(item))).is_ok()
 }
 
 /// Whether the entry `bytes` names a protected row of a site that `writer` may not use. Its rejection would flag that
@@ -106,7 +118,9 @@ impl Preparer<'_> {
         stock: StockKey<'_>,
         reservation: Option<&[u8]>,
     ) -> Result<bool, ViewError> {
-        let Some(is_owner) = self.executor.is_escrow_owner(stock) else {
+        let is_owner = (self.executor.is_escrow_owner(stock))
+            .or_else(|| is_restricted(self.view.restrictions, stock.item).then_some(false));
+        let Some(is_owner) = is_owner else {
             return Ok(true);
         };
         let takes_unreserved_stock = is_owner && reservation.is_none();

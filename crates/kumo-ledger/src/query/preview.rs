@@ -50,6 +50,7 @@ fn execute_corrections<'a>(
         membership: chain.membership(),
         can_write: &|_| true,
         may_lack_own_writes: false,
+        restrictions: &[],
         writer_role_start: 0,
         read_operation: &|id| reader.read_operation(id),
     };

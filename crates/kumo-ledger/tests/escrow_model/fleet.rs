@@ -95,6 +95,8 @@ pub struct Fleet {
     /// The state after each number of checkpoints.
     pub checkpoints: Vec<Rc<State>>,
     pub trace: Vec<String>,
+    /// What each node stores outside its disk.
+    restrictions: [Vec<String>; NODE_COUNT],
     views: [Option<(Disk, Rc<State>)>; NODE_COUNT],
 }
 
@@ -159,6 +161,7 @@ impl Fleet {
             clock_errors_ms: [0; _],
             checkpoints: vec![Rc::new(genesis)],
             trace: Vec::new(),
+            restrictions: Default::default(),
             views: Default::default(),
         }
     }
@@ -282,6 +285,10 @@ impl Fleet {
             membership: &view.membership,
             can_write: &|name| view.membership.can_write(name),
             may_lack_own_writes: disk.is_suspended,
+            restrictions: match disk.is_suspended {
+                true => &self.restrictions[node],
+                false => &[],
+            },
             writer_role_start: self.get_role_start(node, view),
             has_unconfirmed_clock: false,
             latest: rows,
@@ -338,6 +345,7 @@ impl Fleet {
             latest: &view.rows,
             confirmed: &self.checkpoints[self.disks[node].checkpoint_count].rows,
         };
+        self.restrictions[node] = Ledger.list_restrictions(&view.rows).unwrap();
         let now_ms = self.get_time_ms() + self.clock_errors_ms[node];
         let plan =
             Ledger.plan_automatic_writes(&rows, &view.membership, &writer, role_start, now_ms);

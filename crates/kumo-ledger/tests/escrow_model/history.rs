@@ -174,7 +174,7 @@ impl History {
             ToggleRole if self.pending_protection.is_some() && node < HUB_COUNT => true,
             // A device that lacks a move which precedes the protection is not awaited at its former site.
             ToggleSite if self.lacks_protection(node % HUB_COUNT) => true,
-            Restore | FailJoin if self.pending_protection.is_some() => true,
+            FailJoin if self.pending_protection.is_some() => true,
             ToggleSite | ToggleRole | Restore | Replace | FailJoin | ToggleHold | Count
             | Mistype | Steal | Override => {
                 let has_raise =

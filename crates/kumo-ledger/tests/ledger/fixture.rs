@@ -132,6 +132,7 @@ impl View {
             membership: &self.membership,
             can_write: &|name| self.revoked_writer != Some(name),
             may_lack_own_writes: false,
+            restrictions: &[],
             writer_role_start: self.writer_role_start,
             has_unconfirmed_clock: false,
             latest: &self.replay,

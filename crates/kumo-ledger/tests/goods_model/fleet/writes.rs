@@ -192,6 +192,7 @@ impl Fleet {
             membership: &Default::default(),
             can_write: &|_| true,
             may_lack_own_writes: false,
+            restrictions: &[],
             writer_role_start: 0,
             has_unconfirmed_clock: !self.nodes[node]
                 .clock
