@@ -150,8 +150,9 @@ fn find_remainder(rows: &dyn Rows, mut printed: ShipmentItem) -> Result<Shipment
         .flat_map(|receipt| &receipt.lines)
         .map(|line| ((&*line.item, &*line.lot), line.quantity))
         .collect();
-    // What the receipt expected beyond an amended dispatch looks like an early receipt.
-    let is_received = !received_quantities.is_empty() && printed.has_whole_receipt(rows)?;
+    // What the receipt expected beyond an amended dispatch looks like an early receipt, unless it was lost.
+    let is_received = (!received_quantities.is_empty() && printed.has_whole_receipt(rows)?)
+        || printed.has_reduced_receipt(rows)?;
     for line in &mut printed.lines {
         let received_quantity = received_quantities.get(&(&*line.item, &*line.lot)).copied();
         line.quantity = line.quantity.saturating_sub(received_quantity.unwrap_or(0));

@@ -62,6 +62,31 @@ impl ShipmentItem {
         Ok(row.is_some_and(|row| row.digests.contains(GoodsDigest::from_lines(lines))))
     }
 
+    /// Whether `rows` have a receipt of one of these lines, and an amendment that has reduced its dispatch.
+    pub fn has_reduced_receipt(&self, rows: &dyn Rows) -> Result<bool, ViewError> {
+        let value = rows.get(&Table::Transit.encode_key(&[self.shipment.as_bytes()]))?;
+        let value = value.filter(|_| !has_earlier_rules(rows));
+        let row = value.as_deref().map(TransitRow::decode).transpose()?;
+        let records = row.unwrap_or_default().records;
+        Ok(self.lines.iter().any(|line| {
+            let [from, to, item, lot] =
+                [&self.from, &self.to, &line.item, &line.lot].map(String::as_bytes);
+            let line_hash = TransitLine {
+                from,
+                to,
+                item,
+                lot,
+                quantity: 0,
+            }
+            .hash_names();
+            (records.iter()).any(|record| {
+                (record.line_hash, record.original_quantity) == (line_hash, line.quantity)
+                    && record.reduction > 0
+                    && record.receipt.is_some()
+            })
+        }))
+    }
+
     /// Returns the `instance` with which a `shipment.receive` of these lines passes the precheck, if the catalogue in
     /// `rows` lacks one of their names. The dispatch has passed that check with a newer catalogue.
     pub fn find_waybill_instance(&self, rows: &dyn Rows) -> Result<Option<u64>, ViewError> {

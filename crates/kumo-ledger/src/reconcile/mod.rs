@@ -109,7 +109,7 @@ impl StockReconciler {
             watched.new_count_total - new_count_total
         });
         // A second count hides that the first has cleared a flag.
-        let needs_variances = row.causes.is_empty()
+        let needs_variances = has_ordered_entries(row)
             && new_count_total > usize::from(!row.last_count.has_unknown_variance());
         if !row.causes.contains(RecountCauses::CONCURRENT) && !needs_variances {
             if self
@@ -247,7 +247,7 @@ impl Reconciler for StockReconciler {
         }) {
             let row = read_row(history, &key)?;
             let needs_replay = row.causes.contains(RecountCauses::CONCURRENT)
-                || (row.causes.is_empty()
+                || (has_ordered_entries(&row)
                     && (row.last_count.has_unknown_variance() || watched.new_count_total > 1));
             new_count_totals.insert(key.clone(), watched.new_count_total);
             rows.extend(needs_replay.then_some((key, row)));
@@ -279,7 +279,10 @@ impl Reconciler for StockReconciler {
             }
             plan => plan?,
         };
-        for (key, row) in rows.into_iter().filter(|(_, row)| !row.causes.is_empty()) {
+        for (key, row) in rows
+            .into_iter()
+            .filter(|(_, row)| !has_ordered_entries(row))
+        {
             let mut version = RowVersion::new(&row, history.writer.periods.current());
             // An entry that invalidates the line raises `flags` as the line would, so a row that stays flagged is replayed again.
             if plan.reconciled_keys.contains(&key) {
@@ -299,6 +302,11 @@ impl Reconciler for StockReconciler {
         }
         Ok(plan.operations)
     }
+}
+
+/// Whether `row` has no cause that makes a replay misplace its entries. It may need one for its variances.
+fn has_ordered_entries(row: &StockRow) -> bool {
+    RecountCauses::DECISION.contains(row.causes)
 }
 
 fn read_row(history: &ConfirmedHistory<'_>, key: &[u8]) -> Result<StockRow, ViewError> {

@@ -9,11 +9,11 @@ use kumo_log::codec::encode_zigzag;
 use kumo_log::field::{write_bytes, write_integer};
 use kumo_view::{ConfirmedHistory, Conflict, HubClocks, Outcome, OutcomeCode, ViewError};
 
-use super::RowVersion;
 use super::reader::{HistoryReader, RowHistory, describe_period};
 use super::records::{PostingRecord, Progress, RowRecords};
 use super::replay::{Change, Estimate, Timeline};
 use super::variances::divide_delta;
+use super::{RowVersion, has_ordered_entries};
 use crate::operation::{Action, decode_operations, get_writer_period};
 use crate::postings::{PostingIndex, get_item_key};
 use crate::reason::CONCURRENT_COUNT;
@@ -148,8 +148,8 @@ impl Plan {
         }
         let is_order_certain = estimate.is_certain;
         let is_confirmed = is_order_certain && estimate.balance == row.balance.into();
-        // A row without a flag needs a line only for the variances of its counts.
-        if row.causes.is_empty() && (earlier_parts.is_empty() || !is_confirmed) {
+        // A row without the cause `CONCURRENT` needs a line only for the variances of its counts.
+        if has_ordered_entries(row) && (earlier_parts.is_empty() || !is_confirmed) {
             return Ok(());
         }
         if history.writer.rules_version >= crate::RULES_VERSION_6 {

@@ -14,6 +14,8 @@ pub struct LineRecord {
     pub receipt: Option<LastReceipt>,
     /// What amendments have subtracted from the last dispatch.
     pub reduction: u64,
+    /// The quantity of that dispatch before them, which its printed waybill has.
+    pub original_quantity: u64,
     /// Whether a correction has added a dispatch to the goods of another.
     pub has_several_dispatches: bool,
 }

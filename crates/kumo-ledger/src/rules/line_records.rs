@@ -168,6 +168,9 @@ impl Executor<'_> {
             &mut |this, _, line| {
                 let record = &mut line.record;
                 if matches!(new.kind, MovementKind::Dispatch(_)) {
+                    if record.reduction == 0 {
+                        record.original_quantity = old.lines[0].quantity;
+                    }
                     record.reduction = (record.reduction.saturating_add(old.lines[0].quantity))
                         .saturating_sub(quantity);
                     return this.settle_line(line);

@@ -252,6 +252,11 @@ fn a_second_recount_hides_no_wrong_variance() {
 }
 
 #[test]
+fn a_void_that_follows_a_recount_hides_no_wrong_variance() {
+    check_seeds(21_134..21_135);
+}
+
+#[test]
 #[ignore = "runs the seeds in KUMO_SEEDS, such as 1000..51000"]
 fn variances_and_columns_equal_the_physical_events_in_the_given_seeds() {
     check_seeds(crate::read_seeds());

@@ -78,6 +78,50 @@ fn correction_counts_both_parts_of_a_delivery_in_either_order() {
 }
 
 #[test]
+#[should_panic(expected = "the second part is omitted")]
+fn known_issue_two_equal_parts_of_a_delivery_are_taken_for_a_repetition() {
+    let (hub, [mut device]) = start_partitioned(&build_shipment());
+    hub.write_confirmed(&[build_receipt("S", &[("rice", 100, 50)])]);
+    device.write(build_receipt("S", &[("rice", 50, 50)]));
+    device.reconnect(&hub);
+    correct_all_groups(&hub);
+    assert_eq!(
+        hub.get_items("/v1/stock?site=camp")[0]["needs_recount"],
+        true
+    );
+    assert_eq!(
+        hub.get_quantities("?site=camp"),
+        json!({"camp/rice/": 100}),
+        "the second part is omitted"
+    );
+}
+
+#[test]
+fn report_withdraws_the_loss_of_a_dispatch_that_is_amended_concurrently_with_its_receipt() {
+    let [rice, _, _] = build_shipment();
+    for is_amendment_first in [true, false] {
+        let (hub, [mut device]) =
+            start_partitioned(&[rice.clone(), build_dispatch("S", &[("rice", 100)])]);
+        let card = read_all_pages(&hub, "/v1/stock-card?site=depot&item=rice");
+        let amendment =
+            json!({"type": "entry.amend", "id": card[1]["id"], "item": "rice", "quantity": 10});
+        let mut operations = [build_receipt("S", &[("rice", 100, 8)]), amendment];
+        operations.rotate_left(is_amendment_first.into());
+        let [first, second] = operations;
+        hub.write_confirmed(&[first]);
+        device.write(second);
+        device.reconnect(&hub);
+        assert_eq!(list_losses(&hub), json!([2]));
+        assert_eq!(hub.get_items("/v1/early-receipts"), json!([]));
+        assert_eq!(
+            hub.run_json(&["report", "--site", "camp", "--from", "2020-01-01"])["items"][0]["lost"],
+            2
+        );
+        assert_explained_card(&hub, "camp");
+    }
+}
+
+#[test]
 fn correction_omits_a_repeated_short_receipt_and_one_that_exceeds_the_dispatch() {
     for quantity in [40, 61] {
         let mut setup = Vec::from(build_shipment());

@@ -62,7 +62,8 @@ impl World {
             && (record.right_quantity.is_none() || record.amendments.iter().any(is_applied))
     }
 
-    /// Whether a `handoff.accept` of `key` may belong to another trip of its name and route, and its row has said so.
+    /// Whether a `handoff.accept` of `key` may belong to another trip of its name and route, and its row has had a
+    /// flag for that since, or still has an early receipt.
     fn has_flagged_acceptance(&self, name: Option<&str>, (site, item): RowKey) -> bool {
         let has_line = |truck: &&Truck| {
             name.is_none_or(|name| name == truck.name)
@@ -81,8 +82,10 @@ impl World {
             .then(|| record.attempts[0])
         });
         let causes = RecountCauses::STRAY_RECEIPT | RecountCauses::REPEATED_RECEIPT;
+        let has_early_receipt =
+            read_row(self.fleet.confirmed_view(), site, item).early_receipt_count > 0;
         let mut views = acceptances.flat_map(|id| self.fleet.iter_views_with_entry(id));
-        views.any(|view| read_row(view, site, item).causes.intersects(causes))
+        views.any(|view| has_early_receipt || read_row(view, site, item).causes.intersects(causes))
     }
 
     /// Whether each trip with the name of `truck` is recorded once at each end.
