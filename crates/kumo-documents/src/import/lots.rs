@@ -16,8 +16,38 @@ use serde_json::{Value, json};
 use crate::lists::collect_items;
 use crate::spreadsheet::has_newer_escape;
 
-/// The number and the `stock.receive` of each row.
-pub type Receipts = Vec<(u64, Value)>;
+/// The number and the receipt of each row.
+pub type Receipts = Vec<(u64, Receipt)>;
+
+/// A `stock.receive`, in a fraction of the memory of its [`Value`]. An empty text is omitted.
+#[derive(Clone)]
+pub struct Receipt {
+    pub site: String,
+    pub item: String,
+    pub lot: String,
+    pub note: String,
+    pub quantity: u64,
+    pub occurred_at: Option<jiff::Timestamp>,
+}
+
+impl Receipt {
+    pub fn to_operation(&self) -> Value {
+        let mut operation = json!({"type": "stock.receive", "site": self.site, "item": self.item, "quantity": self.quantity});
+        for (field, text) in [("lot", &self.lot), ("note", &self.note)] {
+            if !text.is_empty() {
+                operation[field] = text.as_str().into();
+            }
+        }
+        if let Some(time) = self.occurred_at {
+            operation["occurred_at"] = format!("{time:.0}").into();
+        }
+        operation
+    }
+
+    pub fn compute_marker(&self) -> String {
+        compute_import_marker([&self.site, &self.item, &self.lot])
+    }
+}
 
 /// The rows of a file with one site, item and lot.
 pub struct Lot {
@@ -26,8 +56,8 @@ pub struct Lot {
     escaped_markers: Vec<String>,
     pub row_numbers: Vec<u64>,
     quantity: u64,
-    /// One `stock.receive` for each distinct note.
-    operations: Vec<Value>,
+    /// One for each distinct note.
+    receipts: Vec<Receipt>,
 }
 
 impl Lot {
@@ -45,10 +75,14 @@ impl Lot {
         Ok(None)
     }
 
-    /// Makes the operations apply only if the lot is not imported yet.
-    pub fn add_markers(&mut self, uses_counts: bool) {
+    pub fn list_operations(&self) -> Vec<Value> {
+        self.receipts.iter().map(Receipt::to_operation).collect()
+    }
+
+    /// Makes the lot's `operations` apply only if it is not imported yet.
+    pub fn add_markers(&self, operations: &mut Vec<Value>, uses_counts: bool) {
         if uses_counts {
-            convert_to_counts(&mut self.operations);
+            convert_to_counts(operations);
         }
         // A correction compares the last marker, which is therefore the lot's own.
         let markers = self
@@ -61,15 +95,16 @@ impl Lot {
             let mutation = json!({"key": marker, "put": self.quantity});
             json!({"type": "kv.transact", "conditions": [condition], "mutations": [mutation]})
         });
-        self.operations.splice(..0, transactions);
+        operations.splice(..0, transactions);
     }
+}
 
-    pub fn into_operation(self) -> Value {
-        match <[Value; 1]>::try_from(self.operations) {
-            Ok([operation]) => operation,
-            Err(operations) => {
-                Value::from_iter([("type", json!("batch")), ("operations", operations.into())])
-            }
+/// Returns the only one of `operations`, or else their batch.
+pub fn join_operations(operations: Vec<Value>) -> Value {
+    match <[Value; 1]>::try_from(operations) {
+        Ok([operation]) => operation,
+        Err(operations) => {
+            Value::from_iter([("type", json!("batch")), ("operations", operations.into())])
         }
     }
 }
@@ -88,54 +123,57 @@ fn convert_to_counts(receipts: &mut [Value]) {
 }
 
 /// The marker's key for the `site`, `item` and `lot` of an operation or a stock row.
-pub fn compute_marker(stock: &Value) -> String {
+fn compute_marker(stock: &Value) -> String {
     compute_import_marker(
         ["site", "item", "lot"].map(|field| stock[field].as_str().unwrap_or_default()),
     )
 }
 
 /// Returns a marker for each combination of the names in `stock` that may have kept an apostrophe.
-fn compute_escaped_markers(stock: &Value) -> Vec<String> {
-    let mut spellings = vec![stock.clone()];
-    for field in ["site", "item", "lot"] {
-        if let Some(name) = stock[field].as_str().filter(|name| has_newer_escape(name)) {
+fn compute_escaped_markers(stock: &Receipt) -> Vec<String> {
+    let names = [&stock.site, &stock.item, &stock.lot];
+    let mut spellings = vec![names.map(String::clone)];
+    for (index, name) in names.into_iter().enumerate() {
+        if has_newer_escape(name) {
             for mut spelling in spellings.clone() {
-                spelling[field] = format!("'{name}").into();
+                spelling[index] = format!("'{name}");
                 spellings.push(spelling);
             }
         }
     }
-    spellings[1..].iter().map(compute_marker).collect()
+    (spellings[1..].iter())
+        .map(|[site, item, lot]| compute_import_marker([site, item, lot]))
+        .collect()
 }
 
 pub fn group_rows(receipts: &Receipts) -> Result<Vec<Lot>> {
     let mut note_indexes = HashMap::<_, usize>::new();
     let (mut lots, mut indexes) = (Vec::new(), HashMap::new());
-    for (number, operation) in receipts {
+    for (number, receipt) in receipts {
         let index = *indexes
-            .entry(compute_marker(operation))
+            .entry(receipt.compute_marker())
             .or_insert_with_key(|marker| {
                 lots.push(Lot {
                     marker: marker.clone(),
-                    escaped_markers: compute_escaped_markers(operation),
+                    escaped_markers: compute_escaped_markers(receipt),
                     row_numbers: Vec::new(),
                     quantity: 0,
-                    operations: Vec::new(),
+                    receipts: Vec::with_capacity(1),
                 });
                 lots.len() - 1
             });
         let lot = &mut lots[index];
         lot.row_numbers.push(*number);
-        lot.quantity += get_quantity(operation);
+        lot.quantity += receipt.quantity;
         ensure!(
             lot.quantity <= MAX_QUANTITY,
             "row {number}: the lot's total is above {MAX_QUANTITY} (overflow)"
         );
-        match note_indexes.entry((index, get_note(operation))) {
-            Entry::Occupied(entry) => add_quantity(&mut lot.operations[*entry.get()], operation),
+        match note_indexes.entry((index, &receipt.note)) {
+            Entry::Occupied(entry) => lot.receipts[*entry.get()].quantity += receipt.quantity,
             Entry::Vacant(entry) => {
-                entry.insert(lot.operations.len());
-                lot.operations.push(operation.clone());
+                entry.insert(lot.receipts.len());
+                lot.receipts.push(receipt.clone());
             }
         }
     }
@@ -146,11 +184,11 @@ pub fn group_rows(receipts: &Receipts) -> Result<Vec<Lot>> {
             .retain(|marker| used_markers.insert(marker.clone()));
         // Each written marker is one more operation of the batch.
         let max_receipt_count = MAX_LIST_LENGTH - lot.iter_markers().take(2).count();
-        if lot.operations.len() > max_receipt_count {
-            join_notes(&mut lot.operations);
+        if lot.receipts.len() > max_receipt_count {
+            join_notes(&mut lot.receipts);
         }
         ensure!(
-            lot.operations.len() <= max_receipt_count,
+            lot.receipts.len() <= max_receipt_count,
             "row {}: the notes of this lot's {} rows exceed the size of one entry; shorten them",
             lot.row_numbers[0],
             lot.row_numbers.len()
@@ -163,23 +201,15 @@ fn get_quantity(operation: &Value) -> u64 {
     operation["quantity"].as_u64().unwrap_or_default()
 }
 
-fn get_note(operation: &Value) -> Option<&str> {
-    operation["note"].as_str()
-}
-
-fn add_quantity(target: &mut Value, operation: &Value) {
-    target["quantity"] = (get_quantity(target) + get_quantity(operation)).into();
-}
-
-/// Merges consecutive `operations` of one lot while their notes fit into one note.
-fn join_notes(operations: &mut Vec<Value>) {
-    operations.dedup_by(|operation, target| {
-        let note =
-            Vec::from_iter(get_note(target).into_iter().chain(get_note(operation))).join("; ");
+/// Merges consecutive `receipts` of one lot while their notes fit into one note.
+fn join_notes(receipts: &mut Vec<Receipt>) {
+    receipts.dedup_by(|receipt, target| {
+        let notes = [&*target.note, &receipt.note].into_iter();
+        let note = Vec::from_iter(notes.filter(|note| !note.is_empty())).join("; ");
         let is_merged = note.len() <= MAX_TEXT_BYTES;
         if is_merged {
-            target["note"] = note.into();
-            add_quantity(target, operation);
+            target.note = note;
+            target.quantity += receipt.quantity;
         }
         is_merged
     });
@@ -230,9 +260,7 @@ pub fn select_new_lots(
             );
         }
         if has_lot_alias {
-            let marker = compute_marker(
-                &json!({"site": lot.operations[0]["site"], "item": lot.operations[0]["item"]}),
-            );
+            let marker = compute_import_marker([&lot.receipts[0].site, &lot.receipts[0].item, ""]);
             if !markers.contains(&marker)
                 && (on_hand.contains_key(&marker) || query::get_value(rows, &marker)?.is_some())
             {
@@ -247,25 +275,19 @@ pub fn select_new_lots(
 }
 
 fn reject_lot<T>(lot: &Lot, cause: &str) -> Result<T> {
-    let (number, stock) = (
-        lot.row_numbers[lot.row_numbers.len() - 1],
-        &lot.operations[0],
-    );
+    let (number, stock) = (lot.row_numbers[lot.row_numbers.len() - 1], &lot.receipts[0]);
     bail!(
         "row {number}: this lot of {} at {} {cause}, and the file has {}; remove its rows and \
          correct it with a count, or pass --repeat to add every row of the file to the present stock",
-        stock["item"],
-        stock["site"],
+        json!(stock.item),
+        json!(stock.site),
         lot.quantity
     );
 }
 
 /// Returns the quantity of each stock row at the sites of `lots`, by its marker.
 fn read_quantities(rows: &dyn Rows, lots: &[Lot]) -> Result<HashMap<String, u64>> {
-    let sites = BTreeSet::from_iter(
-        lots.iter()
-            .filter_map(|lot| lot.operations[0]["site"].as_str()),
-    );
+    let sites = BTreeSet::from_iter(lots.iter().map(|lot| lot.receipts[0].site.as_str()));
     let mut quantities = HashMap::new();
     for stored in collect_items(|request| query::list_sites(rows, request))? {
         // A stored site may have another spelling than the file's.

@@ -10,7 +10,7 @@ use kumo_view::Rows;
 use serde_json::{Value, json};
 
 use super::ImportDraft;
-use super::lots::{Receipts, compute_marker, group_rows, select_new_lots};
+use super::lots::{Receipt, Receipts, group_rows, join_operations, select_new_lots};
 use crate::names::{NameResolver, normalize_name, reject_unknown_items};
 use crate::spreadsheet::{FileOptions, Row, Schema, Sheet, parse_dates, parse_quantity, read_rows};
 
@@ -50,7 +50,7 @@ impl StockFile {
         let sheet = read_rows(bytes, schema, options)?;
         let mut receipts = Vec::new();
         for row in &sheet.rows {
-            let receipt = convert_stock(row, sheet.decimal_separator)
+            let receipt = read_receipt(row, sheet.decimal_separator)
                 .with_context(|| format!("row {}", row.number))?;
             receipts.push((row.number, receipt));
         }
@@ -71,7 +71,7 @@ impl StockFile {
         let sites = BTreeSet::from_iter(
             self.receipts
                 .iter()
-                .filter_map(|(_, receipt)| receipt["site"].as_str()),
+                .map(|(_, receipt)| receipt.site.as_str()),
         );
         sites.first().copied().filter(|_| sites.len() == 1)
     }
@@ -83,11 +83,12 @@ impl StockFile {
             warnings: self.sheet.list_warnings(),
             ..ImportDraft::default()
         };
-        let expiry_operations = self.list_expiry_operations(&mut draft.warnings)?;
+        let expiry_operations = self.iter_expiry_operations(&mut draft.warnings)?;
         for (number, operation) in self
             .receipts
-            .into_iter()
+            .iter()
             .filter(|receipt| !is_empty_receipt(receipt))
+            .map(|(number, receipt)| (*number, receipt.to_operation()))
             .chain(expiry_operations)
         {
             draft.add_operation(number, operation);
@@ -123,12 +124,14 @@ impl StockFile {
                 unmarked_entries,
                 self.sheet.has_lot_alias,
             )?;
-            lots.iter_mut()
-                .for_each(|lot| lot.add_markers(!has_earlier_rules(rows)));
         }
         for lot in lots {
             draft.skipped_row_count -= lot.row_numbers.len();
-            draft.add_operation(lot.row_numbers[0], lot.into_operation());
+            let mut operations = lot.list_operations();
+            if !policy.is_repeat_allowed {
+                lot.add_markers(&mut operations, !has_earlier_rules(rows));
+            }
+            draft.add_operation(lot.row_numbers[0], join_operations(operations));
         }
         Ok(draft)
     }
@@ -136,30 +139,33 @@ impl StockFile {
     fn resolve_items(&mut self, rows: &dyn Rows, policy: StockPolicy) -> Result<()> {
         let (mut resolver, mut unknown_rows) = (NameResolver::new(rows)?, Vec::new());
         for (row, (number, receipt)) in self.sheet.rows.iter().zip(&mut self.receipts) {
-            let site = receipt["site"].as_str().unwrap_or_default();
             match resolver
-                .resolve_item(row, site)
+                .resolve_item(row, &receipt.site)
                 .with_context(|| format!("row {number}"))?
             {
                 // The row may have been imported under this spelling before the catalogue existed.
-                _ if query::get_value(rows, &compute_marker(receipt))?.is_some()
+                _ if query::get_value(rows, &receipt.compute_marker())?.is_some()
                     && !policy.is_repeat_allowed => {}
-                Some(item) => receipt["item"] = item.into(),
-                None => unknown_rows.extend((receipt["quantity"] != 0).then_some(row)),
+                Some(item) => receipt.item = item,
+                None => unknown_rows.extend((receipt.quantity != 0).then_some(row)),
             }
         }
         reject_unknown_items(&unknown_rows)
     }
 
     /// Returns one `lot.set` for each lot with a date.
-    fn list_expiry_operations(&self, warnings: &mut Vec<String>) -> Result<Vec<(u64, Value)>> {
+    fn iter_expiry_operations<'a>(
+        &'a self,
+        warnings: &mut Vec<String>,
+    ) -> Result<impl Iterator<Item = (u64, Value)> + use<'a>> {
         let (mut dates, mut lotless_row_numbers) = (BTreeMap::new(), Vec::new());
         for ((number, receipt), date) in self.receipts.iter().zip(&self.expiry_dates) {
             let Some(date) = date else { continue };
-            let Some((item, lot)) = receipt["item"].as_str().zip(receipt["lot"].as_str()) else {
+            let (item, lot) = (&receipt.item, &receipt.lot);
+            if lot.is_empty() {
                 lotless_row_numbers.push(number);
                 continue;
-            };
+            }
             let (first_number, first_date) = *dates.entry((item, lot)).or_insert((*number, date));
             ensure!(
                 first_date == date,
@@ -175,7 +181,7 @@ impl StockFile {
                 json!({"type": "lot.set", "item": item, "lot": lot, "expires_on": date.to_string()}),
             )
         };
-        Ok(dates.into_iter().map(build_operation).collect())
+        Ok(dates.into_iter().map(build_operation))
     }
 
     fn add_expiry_dates(
@@ -185,7 +191,7 @@ impl StockFile {
         draft: &mut ImportDraft,
     ) -> Result<()> {
         let mut omitted_count = 0;
-        for (number, operation) in self.list_expiry_operations(&mut draft.warnings)? {
+        for (number, operation) in self.iter_expiry_operations(&mut draft.warnings)? {
             let [item, lot, date] = ["item", "lot", "expires_on"]
                 .map(|field| operation[field].as_str().unwrap_or_default());
             let stored_date = query::get_lot(rows, item, lot)?.and_then(|lot| lot.expires_on);
@@ -209,29 +215,26 @@ impl StockFile {
     }
 }
 
-fn is_empty_receipt((_, receipt): &(u64, Value)) -> bool {
-    receipt["quantity"] == 0
+fn is_empty_receipt((_, receipt): &(u64, Receipt)) -> bool {
+    receipt.quantity == 0
 }
 
 /// Returns the `stock.receive` of `row`, which is a valid operation unless its quantity is 0.
 pub fn convert_stock(row: &Row, decimal_separator: Option<char>) -> Result<Value> {
-    let quantity = parse_quantity(row.get_cell("quantity"), decimal_separator)?;
-    let (site, item) = (row.read_name("site")?, row.read_name("item")?);
-    let mut operation =
-        json!({"type": "stock.receive", "site": site, "item": item, "quantity": quantity});
-    for (field, text) in [
-        ("lot", &*normalize_name(row.get_cell("lot"))),
-        ("note", row.get_cell("note")),
-    ] {
-        if !text.is_empty() {
-            operation[field] = text.into();
-        }
+    Ok(read_receipt(row, decimal_separator)?.to_operation())
+}
+
+fn read_receipt(row: &Row, decimal_separator: Option<char>) -> Result<Receipt> {
+    let receipt = Receipt {
+        quantity: parse_quantity(row.get_cell("quantity"), decimal_separator)?,
+        site: row.read_name("site")?,
+        item: row.read_name("item")?,
+        lot: normalize_name(row.get_cell("lot")),
+        note: row.get_cell("note").to_owned(),
+        occurred_at: row.read_time("counted_at")?,
+    };
+    if receipt.quantity > 0 {
+        kumo_ledger::parse_operation(receipt.to_operation().to_string().as_bytes())?;
     }
-    if let Some(time) = row.read_time("counted_at")? {
-        operation["occurred_at"] = format!("{time:.0}").into();
-    }
-    if quantity > 0 {
-        kumo_ledger::parse_operation(operation.to_string().as_bytes())?;
-    }
-    Ok(operation)
+    Ok(receipt)
 }

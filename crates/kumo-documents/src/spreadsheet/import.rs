@@ -89,7 +89,8 @@ impl Schema {
 pub struct Row {
     /// The line of the file on which the row starts, from 1.
     pub number: u64,
-    cells: BTreeMap<&'static str, String>,
+    /// Not a map, whose smallest node would be most of a file's memory.
+    cells: Vec<(&'static str, String)>,
     /// The column and text of each site or item that the row has if one comma is text, and its last cell is omitted.
     pub(crate) joined_names: Vec<(&'static str, String)>,
 }
@@ -105,7 +106,18 @@ impl Row {
 
     /// The trimmed text in `column`, which is empty if the file has no such column.
     pub fn get_cell(&self, column: &str) -> &str {
-        self.cells.get(column).map_or("", String::as_str)
+        let cell = self.cells.iter().find(|(name, _)| *name == column);
+        cell.map_or("", |(_, text)| text)
+    }
+
+    /// Returns the previous text in `column`.
+    fn replace_cell(&mut self, column: &'static str, text: String) -> String {
+        if let Some((_, cell)) = self.cells.iter_mut().find(|(name, _)| *name == column) {
+            return std::mem::replace(cell, text);
+        }
+        self.cells.reserve_exact(1);
+        self.cells.push((column, text));
+        String::new()
     }
 
     /// Returns the clean name in `column`, which must have one.
@@ -170,7 +182,7 @@ pub fn read_rows(bytes: &[u8], schema: &Schema, options: &FileOptions) -> Result
             "--site applies only to stock"
         );
         for row in &mut sheet.rows {
-            let cell = row.cells.insert("site", site.clone()).unwrap_or_default();
+            let cell = row.replace_cell("site", site.clone());
             ensure!(
                 cell.is_empty() || normalize_name(&cell) == normalize_name(site),
                 "row {}: site is {cell:?}, but the file is read for the site {site:?}",
@@ -188,7 +200,7 @@ pub fn read_rows(bytes: &[u8], schema: &Schema, options: &FileOptions) -> Result
             .iter_mut()
             .filter(|row| row.get_cell("counted_at").is_empty())
         {
-            row.cells.insert("counted_at", time.clone());
+            row.replace_cell("counted_at", time.clone());
         }
     }
     Ok(sheet)
@@ -607,9 +619,12 @@ fn read_body(
             .iter()
             .zip(*record)
             .filter_map(|(column, cell)| Some(((*column)?, clean_cell(cell).to_owned())));
+        let mut cells = Vec::from_iter(cells);
+        cells.sort_unstable();
+        cells.shrink_to_fit();
         let row = Row {
             number: *number,
-            cells: cells.collect(),
+            cells,
             joined_names: (joined_cells.iter())
                 .filter(|cell| cell.column != schema.quantity_column())
                 .map(|cell| (cell.column, cell.text.clone()))
@@ -625,13 +640,13 @@ fn read_body(
         if let Some((column, _)) = row
             .cells
             .iter()
-            .find(|(column, cell)| **column != "note" && cell.contains('\n'))
+            .find(|(column, cell)| *column != "note" && cell.contains('\n'))
         {
             bail!("row {number}: {column} has a line break; is a closing quote missing?");
         }
         // Cleaning a name removes the escape character, and would keep the rest of its sequence.
         if let Some((column, cell)) = (row.cells.iter())
-            .find(|(column, cell)| **column != "note" && cell.contains(['\u{1b}', '\u{9b}']))
+            .find(|(column, cell)| *column != "note" && cell.contains(['\u{1b}', '\u{9b}']))
         {
             bail!(
                 "row {number}: {column} {cell:?} has a terminal colour code; save the file without colours"
