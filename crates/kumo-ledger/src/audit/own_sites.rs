@@ -21,10 +21,13 @@ pub(super) fn update_site_indexes(
     if !indexes.is_empty() {
         SiteIndex::remove_other_indexes(&indexes, context.data_directory);
     }
-    for index in indexes {
-        match index.update_index(owner, answer)? {
-            LocalIndexStep::Complete => {}
-            step => return Ok(step),
+    // A replacement waits for a hub, so it follows every update.
+    for run_step in [SiteIndex::update_index, SiteIndex::replace_index] {
+        for index in &indexes {
+            match run_step(index, owner, answer)? {
+                LocalIndexStep::Complete => {}
+                step => return Ok(step),
+            }
         }
     }
     Ok(LocalIndexStep::Complete)

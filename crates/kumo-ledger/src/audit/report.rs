@@ -53,7 +53,7 @@ pub struct PeriodItem {
 /// A movement has the time of its line on the stock card. A reversal cancels its movement at that movement's time.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct PeriodSearch {
-    site: Option<String>,
+    pub(super) site: Option<String>,
     times_ms: Range<i64>,
     /// The stock keys that the page may cover.
     keys: Range<Vec<u8>>,

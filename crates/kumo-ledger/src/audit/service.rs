@@ -14,7 +14,7 @@ use super::{
     CardSearch, PeriodSearch, UnmarkedSearch, WriterSearch, dated_counts, earlier_writes,
     forgotten_decisions, pruned_targets, stale_counts,
 };
-use crate::postings::{ExtractQuery, IndexRequest, RunLengths};
+use crate::postings::{ExtractQuery, IndexRequest, RunLengths, SiteIndex};
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum Query {
@@ -26,10 +26,15 @@ pub(super) enum Query {
     /// Its answer has a run in this version of the index's format.
     ExtractV1(ExtractQuery),
     Targets(super::TargetSearch),
+    /// The same as `ExtractV1`, but a hub of release 0.3.0 fails it.
+    CurrentExtractV1(ExtractQuery),
 }
 
-pub(crate) fn encode_extract_query(query: ExtractQuery) -> Vec<u8> {
-    encode_message(&Query::ExtractV1(query))
+pub(crate) fn encode_extract_query(query: ExtractQuery, needs_current_revision: bool) -> Vec<u8> {
+    encode_message(&match needs_current_revision {
+        true => Query::CurrentExtractV1(query),
+        false => Query::ExtractV1(query),
+    })
 }
 
 /// The ledger's searches, and its posting index.
@@ -48,7 +53,9 @@ impl HistoryService for LedgerHistory {
             Query::Lot(search) => encode_message(&search.search_confirmed(end, context)?),
             Query::Writer(search) => encode_message(&search.search_confirmed(end, context.reader)?),
             Query::Targets(search) => encode_message(&search.search_confirmed(end, context)?),
-            Query::ExtractV1(query) => query.build_answer(end, context)?,
+            Query::ExtractV1(query) | Query::CurrentExtractV1(query) => {
+                query.build_answer(end, context)?
+            }
             Query::Unmarked(search) => {
                 encode_message(&search.search_range(0..end, Default::default(), context)?)
             }
@@ -83,13 +90,20 @@ impl HistoryService for LedgerHistory {
         end: u64,
         context: SearchContext<'_>,
     ) -> Option<Result<LocalAnswer, ViewError>> {
+        let is_current = |site: &str| !SiteIndex::new(site, context).is_outdated();
         let result = match decode_message(query).ok()? {
-            Query::Card(search) => search
-                .search_site_index(end, context)?
-                .map(|card| (encode_message(&card), !card.has_carried_balances)),
-            Query::Period(search) => search
-                .search_site_index(end, context)?
-                .map(|report| (encode_message(&report), true)),
+            Query::Card(search) => search.search_site_index(end, context)?.map(|card| {
+                (
+                    encode_message(&card),
+                    !card.has_carried_balances && is_current(&search.site),
+                )
+            }),
+            Query::Period(search) => search.search_site_index(end, context)?.map(|report| {
+                (
+                    encode_message(&report),
+                    search.site.as_deref().is_some_and(is_current),
+                )
+            }),
             Query::Lot(search) => search
                 .search_site_indexes(end, context)?
                 .map(|outflows| (encode_message(&outflows), false)),

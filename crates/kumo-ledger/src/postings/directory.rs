@@ -15,7 +15,7 @@ pub(super) const DIRECTORY_NAME: &str = "posting-index";
 /// The directory of the index that earlier releases kept.
 const EARLIER_DIRECTORY_NAME: &str = "card-index";
 /// An empty file, which shows that the runs have the postings of this release. Those of 0.3.0 omit some.
-const REVISION_FILE_NAME: &str = "posting-index-revision-2";
+pub(super) const REVISION_FILE_NAME: &str = "posting-index-revision-2";
 pub(super) const EXTENSION: &str = ".v1";
 /// A merge can delete a file between the listing and the attempt to open it.
 const MAX_LISTING_COUNT: usize = 3;

@@ -7,7 +7,7 @@ use kumo_log::codec;
 use kumo_replica::{ApplicationQuery, Destination, Reply, Request, RpcRequest};
 use kumo_view::{LocalIndexOwner, LocalIndexStep, SearchContext, ViewError, ViewKind};
 use tokio::sync::{Notify, watch};
-use tokio::time::{sleep, timeout};
+use tokio::time::{sleep_until, timeout};
 
 use super::reconciliation::BackgroundClient;
 use crate::searches::{decompress_answer, encode_request};
@@ -15,7 +15,8 @@ use crate::searches::{decompress_answer, encode_request};
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// The interval doubles after each failure, up to this.
 const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(600);
-const ANSWER_TIMEOUT: Duration = Duration::from_secs(120);
+/// A page of 256 KiB takes 210 s at 10 kbit/s, and shares the link with replication.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(600);
 /// After each answer, the link stays free for this many times as long as that answer took.
 const IDLE_RATIO: u32 = 3;
 
@@ -53,6 +54,7 @@ pub(super) async fn run_local_indexer(client: &BackgroundClient) {
 /// Runs steps until the index is complete, or needs a download that cannot start now.
 async fn update_index(client: &BackgroundClient) -> Result<(), ViewError> {
     let (shared, mut answer) = (&client.shared, None);
+    let mut next_query_at = Instant::now();
     let complete_length = &shared.local_index.complete_length;
     while let Some(reader) = shared.view.read(ViewKind::Confirmed)
         && reader.length() != *complete_length.borrow()
@@ -81,12 +83,16 @@ async fn update_index(client: &BackgroundClient) -> Result<(), ViewError> {
                 break;
             }
             LocalIndexStep::Progress => super::allocator::release_thread_memory(),
+            // The pause follows the step that stores the answer, so that a restart does not repeat its download.
+            LocalIndexStep::Query { .. } if Instant::now() < next_query_at => {
+                sleep_until(next_query_at.into()).await
+            }
             LocalIndexStep::Query { .. } if !is_uplink_free(client).await => break,
             LocalIndexStep::Query { end, query } => {
                 let start = Instant::now();
                 answer = Some(fetch_answer(client, end, &query).await?);
                 if complete_length.receiver_count() == 0 {
-                    sleep(IDLE_RATIO * start.elapsed()).await;
+                    next_query_at = Instant::now() + IDLE_RATIO * start.elapsed();
                 }
             }
         }

@@ -6,16 +6,15 @@ use std::fs;
 use std::ops::Range;
 use std::path::PathBuf;
 
-use kumo_view::{LocalIndexOwner, LocalIndexStep, SearchContext, ViewError};
+use kumo_view::{LocalIndexOwner, LocalIndexStep, OrderedHistory, SearchContext, ViewError};
 use serde::{Deserialize, Serialize};
 
-use super::extract::{Coverage, Extract};
+use super::extract::{Coverage, Extract, has_current_revision};
 use super::{SiteIndex, get_length};
 use crate::postings::directory::{iter_paths, open_runs};
 use crate::postings::encode_key_range;
 use crate::postings::run::{Run, convert_io_error};
 
-const DIRECTORY_NAME: &str = "download";
 /// The size of a page's postings before compression.
 const PAGE_BYTES: usize = 256 << 10;
 
@@ -47,37 +46,67 @@ impl ExtractQuery {
     }
 }
 
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum DownloadKind {
+    /// It supplies what the index lacks, from a hub of any release.
+    Gap,
+    /// It replaces an outdated index, which grows meanwhile. A hub of release 0.3.0 fails its queries.
+    Replacement,
+}
+
+impl DownloadKind {
+    pub fn get_directory(self, index: &SiteIndex<'_>) -> PathBuf {
+        index.directory.join(match self {
+            Self::Gap => "download",
+            Self::Replacement => "replacement",
+        })
+    }
+}
+
 pub(super) struct Download<'a> {
     index: &'a SiteIndex<'a>,
+    kind: DownloadKind,
     directory: PathBuf,
     page_count: usize,
 }
 
 impl<'a> Download<'a> {
     /// Returns the unfinished download of `index`.
-    pub fn open(index: &'a SiteIndex<'a>) -> Option<Self> {
-        let directory = index.directory.join(DIRECTORY_NAME);
+    pub fn open(index: &'a SiteIndex<'a>, kind: DownloadKind) -> Option<Self> {
+        let directory = kind.get_directory(index);
         let page_count = iter_paths(&directory).count();
         (page_count > 0).then_some(Self {
             index,
+            kind,
             directory,
             page_count,
         })
     }
 
-    /// Replaces any download of `index` by one from position `start` to the end of its view.
+    /// Whether no hub has answered yet, and the history after the download's end is pruned.
+    pub fn is_obsolete(&self) -> bool {
+        let is_pruned = |page: Run| {
+            let (end, reader) = (page.positions().end, self.index.context.reader);
+            end < reader.length() && (reader.visit_entries(end..end + 1, &mut |_| Ok(()))).is_err()
+        };
+        self.page_count == 1 && self.open_page(0).is_ok_and(is_pruned)
+    }
+
+    /// Replaces any download of `kind` by one from position `start` to the end of the view of `index`.
     pub fn start_download(
         index: &'a SiteIndex<'a>,
+        kind: DownloadKind,
         start: u64,
         mut coverage: Coverage,
     ) -> Result<LocalIndexStep, ViewError> {
-        let (directory, mut page) = (index.directory.join(DIRECTORY_NAME), Vec::new());
+        let (directory, mut page) = (kind.get_directory(index), Vec::new());
         coverage.cursor = Some(Default::default());
         index.write_view_rows(start, &coverage, &mut page)?;
         let _ = fs::remove_dir_all(&directory);
         fs::create_dir(&directory).map_err(convert_io_error)?;
         Self {
             index,
+            kind,
             directory,
             page_count: 0,
         }
@@ -116,13 +145,16 @@ impl<'a> Download<'a> {
             self.index
                 .find_reduced_start(&self.directory, &query.coverage, owner)?
         {
-            return Self::start_download(self.index, 0, Coverage::new(start_ms));
+            return Self::start_download(self.index, self.kind, 0, Coverage::new(start_ms));
         }
         match answer.map(|answer| kumo_log::codec::decode_prefix::<ExtractQuery>("page", answer)) {
             Some(Ok((answered_query, page))) if answered_query == query => self.append_page(page),
             _ => Ok(LocalIndexStep::Query {
                 end: query.positions.end,
-                query: crate::audit::encode_extract_query(query),
+                query: crate::audit::encode_extract_query(
+                    query,
+                    self.kind == DownloadKind::Replacement,
+                ),
             }),
         }
     }
@@ -136,9 +168,23 @@ impl<'a> Download<'a> {
             for page_index in 0..self.page_count {
                 runs.push(self.open_page(page_index)?);
             }
+            let mut is_current = view_index == 0 || !self.index.is_outdated();
+            for page in &runs[view_index + 1..] {
+                is_current &= has_current_revision(page)?;
+            }
+            if !is_current {
+                self.index.mark_outdated()?;
+            }
+            if self.kind == DownloadKind::Replacement {
+                // A run that ends after the download would take precedence over it.
+                self.index.remove_runs()?;
+            }
             self.index.replace_runs(&runs, view_index, query.coverage)?;
+            drop(runs);
+            if is_current {
+                self.index.mark_current()?;
+            }
         }
-        drop(runs);
         fs::remove_dir_all(&self.directory).map_err(convert_io_error)?;
         Ok(LocalIndexStep::Progress)
     }

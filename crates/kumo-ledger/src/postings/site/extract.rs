@@ -28,6 +28,16 @@ const MAX_IDLE_LENGTH: u64 = 1 << 26;
 /// The key of the [`Coverage`]. It is a row, so that merges keep it.
 const COVERAGE_KEY: [u8; 2] = [Section::Rows as u8, 0];
 
+/// The key of an empty row in each page from a hub with the postings of this release.
+const REVISION_KEY: [u8; 3] = [Section::Rows as u8, 0, 2];
+
+/// Whether `page` is from a hub with the postings of this release. Those of 0.3.0 omit some.
+pub(super) fn has_current_revision(page: &Run) -> Result<bool, ViewError> {
+    let mut cursor = page.create_cursor();
+    cursor.seek_key(&REVISION_KEY)?;
+    Ok(cursor.key() == Some(&REVISION_KEY))
+}
+
 /// Which postings a run of a site index has.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Coverage {
@@ -295,6 +305,9 @@ impl<'a> Extract<'a> {
     /// Writes the rows, with those of `view_run`, and the sources of the copied postings.
     pub fn finish_run(mut self, view_run: Option<&Run>) -> Result<(), ViewError> {
         self.coverage.write_to(&mut self.writer)?;
+        if view_run.is_none() {
+            self.writer.push_record(&REVISION_KEY, &[])?;
+        }
         self.write_row_histories(view_run.is_some())?;
         let view_keys =
             Section::Rows.encode_key(&[ROW_HISTORY_TABLE + 1])..Section::Rows.full_range().end;

@@ -13,12 +13,13 @@ use std::path::{Path, PathBuf};
 
 use kumo_view::{LocalIndexOwner, LocalIndexStep, OrderedHistory, Rows, SearchContext, ViewError};
 
-use self::download::Download;
 pub(crate) use self::download::ExtractQuery;
+use self::download::{Download, DownloadKind};
 pub(crate) use self::extract::{CARRIED_BALANCE_TAG, CARRIED_COUNT_TAG, OMITTED_COUNTS_TAG};
 use self::extract::{Coverage, write_compacted_run};
 use super::directory::{
-    DIRECTORY_NAME, extend_selected_index, iter_paths, list_runs, open_runs, store_run,
+    DIRECTORY_NAME, REVISION_FILE_NAME, extend_selected_index, iter_paths, list_runs, open_runs,
+    store_run,
 };
 use super::replay_rows::{LOG_TABLE, ReplayRows};
 use super::run::{Run, RunWriter, convert_io_error};
@@ -67,6 +68,29 @@ impl<'a> SiteIndex<'a> {
         self.directory.exists()
     }
 
+    /// Whether the index may have postings of release 0.3.0, which omit some losses.
+    pub fn is_outdated(&self) -> bool {
+        !self.directory.join(REVISION_FILE_NAME).exists()
+    }
+
+    fn mark_current(&self) -> Result<(), ViewError> {
+        fs::write(self.directory.join(REVISION_FILE_NAME), []).map_err(convert_io_error)
+    }
+
+    fn mark_outdated(&self) -> Result<(), ViewError> {
+        match self.is_outdated() {
+            true => Ok(()),
+            false => {
+                fs::remove_file(self.directory.join(REVISION_FILE_NAME)).map_err(convert_io_error)
+            }
+        }
+    }
+
+    fn remove_runs(&self) -> Result<(), ViewError> {
+        (iter_paths(&self.directory.join(DIRECTORY_NAME)).try_for_each(fs::remove_file))
+            .map_err(convert_io_error)
+    }
+
     /// Deletes each site index in `data_directory` that is not one of `indexes`.
     pub fn remove_other_indexes(indexes: &[Self], data_directory: &Path) {
         for path in iter_paths(&data_directory.join(ROOT_DIRECTORY_NAME)) {
@@ -113,14 +137,18 @@ impl<'a> SiteIndex<'a> {
         answer: Option<&[u8]>,
     ) -> Result<LocalIndexStep, ViewError> {
         fs::create_dir_all(&self.directory).map_err(convert_io_error)?;
-        if let Some(download) = Download::open(self) {
+        if self.is_outdated() && list_runs(&self.directory.join(DIRECTORY_NAME)).is_empty() {
+            self.remove_runs()?;
+            self.mark_current()?;
+        }
+        if let Some(download) = Download::open(self, DownloadKind::Gap) {
             return download.continue_download(owner, answer);
         }
         if let Some(coverage) = Coverage::read_from(open_runs(&self.directory).first())?
             && self.is_in_future(&coverage, owner)?
         {
             let start_ms = self.compute_retention(owner)?.start;
-            return Download::start_download(self, 0, Coverage::new(start_ms));
+            return Download::start_download(self, DownloadKind::Gap, 0, Coverage::new(start_ms));
         }
         let result = self.index_local_history(owner);
         if let Err(ViewError::Pruned(_)) = result {
@@ -134,9 +162,28 @@ impl<'a> SiteIndex<'a> {
                 }
                 _ => (0, Coverage::new(start_ms)),
             };
-            return Download::start_download(self, start, coverage);
+            return Download::start_download(self, DownloadKind::Gap, start, coverage);
         }
         result
+    }
+
+    /// Like [`Self::update_index`], for the download that replaces an [outdated](Self::is_outdated) index.
+    pub fn replace_index(
+        &self,
+        owner: &LocalIndexOwner<'_>,
+        answer: Option<&[u8]>,
+    ) -> Result<LocalIndexStep, ViewError> {
+        if !self.is_outdated() {
+            let _ = fs::remove_dir_all(DownloadKind::Replacement.get_directory(self));
+            return Ok(LocalIndexStep::Complete);
+        }
+        match Download::open(self, DownloadKind::Replacement) {
+            Some(download) if !download.is_obsolete() => download.continue_download(owner, answer),
+            _ => {
+                let coverage = Coverage::new(self.compute_retention(owner)?.start);
+                Download::start_download(self, DownloadKind::Replacement, 0, coverage)
+            }
+        }
     }
 
     fn index_local_history(
