@@ -103,9 +103,11 @@ pub async fn list_conflict_groups(
 ) -> ApiResult {
     respond_with_page(&state, parameters, true, |rows, filter, request| {
         let mut page = search_list(filter.search.as_deref(), request, |request| {
-            filter_by_names([&filter.writer, &filter.site], |[writer, site]| {
-                query::list_conflict_groups(rows, writer, site, request)
-            })
+            filter_by_names(
+                [&filter.writer, &filter.site],
+                request,
+                |[writer, site], request| query::list_conflict_groups(rows, writer, site, request),
+            )
         })?;
         for group in &mut page.items {
             group.instance = group.instance.filter(|_| filter.instances);

@@ -162,21 +162,25 @@ pub async fn list_stock(
             Ok(words.match_item(&stock, &mut String::new()))
         });
         let mut page = search_list(filter.search.as_deref(), request, |request| {
-            let mut page = filter_by_names([&filter.site, &filter.item], |[site, item]| {
-                if let Some(date) = filter.expires_by {
-                    return query::list_expiring_stock(rows, [site, item], date, request);
-                }
-                match filter.needs_recount {
-                    true => query::list_recounts(rows, site, item, request),
-                    false if !words.is_empty() && !kumo_ledger::has_earlier_rules(rows) => {
-                        lot_filter.list_stock(rows, [site, item], filter.emptied, request)
+            let mut page = filter_by_names(
+                [&filter.site, &filter.item],
+                request,
+                |[site, item], request| {
+                    if let Some(date) = filter.expires_by {
+                        return query::list_expiring_stock(rows, [site, item], date, request);
                     }
-                    false if filter.emptied => {
-                        query::list_stock_with_emptied(rows, site, item, request)
+                    match filter.needs_recount {
+                        true => query::list_recounts(rows, site, item, request),
+                        false if !words.is_empty() && !kumo_ledger::has_earlier_rules(rows) => {
+                            lot_filter.list_stock(rows, [site, item], filter.emptied, request)
+                        }
+                        false if filter.emptied => {
+                            query::list_stock_with_emptied(rows, site, item, request)
+                        }
+                        false => query::list_stock(rows, site, item, request),
                     }
-                    false => query::list_stock(rows, site, item, request),
-                }
-            })?;
+                },
+            )?;
             if filter.search.is_some() {
                 policies.add_item_fields(&mut page.items)?;
             }
@@ -208,7 +212,7 @@ pub async fn list_shipments(
 ) -> ApiResult {
     respond_with_page(&state, parameters, true, |rows, filter, request| {
         search_list(filter.search.as_deref(), request, |request| {
-            filter_by_names([&filter.site], |[site]| {
+            filter_by_names([&filter.site], request, |[site], request| {
                 query::list_shipments(rows, site, request)
             })
         })
@@ -225,9 +229,11 @@ pub async fn list_losses(
 ) -> ApiResult {
     respond_with_page(&state, parameters, true, |rows, filter, request| {
         search_list(filter.search.as_deref(), request, |request| {
-            filter_by_names([&filter.site, &filter.item], |[site, item]| {
-                query::list_losses(rows, site, item, request)
-            })
+            filter_by_names(
+                [&filter.site, &filter.item],
+                request,
+                |[site, item], request| query::list_losses(rows, site, item, request),
+            )
         })
     })
     .await
@@ -246,9 +252,11 @@ pub async fn list_tasks(
     respond_with_page(&state, parameters, is_scan, |reader, filter, request| {
         let rows = &*select_rows(reader, filter.opened)?;
         let page = search_list(filter.search.as_deref(), request, |request| {
-            filter_by_names([&filter.site, &filter.owner], |[site, owner]| {
-                query::list_tasks(rows, site, owner, request)
-            })
+            filter_by_names(
+                [&filter.site, &filter.owner],
+                request,
+                |[site, owner], request| query::list_tasks(rows, site, owner, request),
+            )
         })?;
         query::add_instances(rows, page, filter.instances && !filter.opened)
     })
@@ -265,10 +273,11 @@ pub async fn list_handoffs(
     respond_with_page(&state, parameters, true, |reader, filter, request| {
         let rows = &*select_rows(reader, filter.opened)?;
         let Page { items, next } = search_list(filter.search.as_deref(), request, |request| {
-            let Page { items: lines, next } =
-                filter_by_names([&filter.site, &filter.item], |[site, item]| {
-                    query::filter_handoffs(rows, site, item, request)
-                })?;
+            let Page { items: lines, next } = filter_by_names(
+                [&filter.site, &filter.item],
+                request,
+                |[site, item], request| query::filter_handoffs(rows, site, item, request),
+            )?;
             let mut items = Vec::new();
             for lines in lines.chunk_by(|first, second| first.handoff == second.handoff) {
                 let shipment = match filter.search {
@@ -313,9 +322,11 @@ pub async fn list_reservations(
     respond_with_page(&state, parameters, true, |reader, filter, request| {
         let rows = &*select_rows(reader, filter.opened)?;
         let page = search_list(filter.search.as_deref(), request, |request| {
-            filter_by_names([&filter.site, &filter.item], |[site, item]| {
-                query::filter_reservations(rows, site, item, request)
-            })
+            filter_by_names(
+                [&filter.site, &filter.item],
+                request,
+                |[site, item], request| query::filter_reservations(rows, site, item, request),
+            )
         })?;
         query::add_instances(rows, page, filter.instances && !filter.opened)
     })
@@ -330,9 +341,11 @@ pub async fn list_conflicts(
     parameters: Parameters<ConflictFilter>,
 ) -> ApiResult {
     respond_with_page(&state, parameters, true, |rows, filter, request| {
-        filter_by_names([&filter.writer, &filter.site], |[writer, site]| {
-            query::list_conflicts(rows, writer, site, request)
-        })
+        filter_by_names(
+            [&filter.writer, &filter.site],
+            request,
+            |[writer, site], request| query::list_conflicts(rows, writer, site, request),
+        )
     })
     .await
 }

@@ -1,7 +1,7 @@
 //! Applies the ledger's rule for names to operations, filters and members.
 
 use kumo_ledger::names::{NameError, clean_name, clean_operation, has_unclean_name};
-use kumo_ledger::query::Page;
+use kumo_ledger::query::{Page, PageRequest};
 use kumo_log::PublicKey;
 use kumo_node::{Node, RequestError};
 use kumo_view::ViewKind;
@@ -47,17 +47,65 @@ pub fn find_stored_name(node: &Node, key: &PublicKey, name: &str) -> Option<Stri
     (clean_name(stored) == clean_name(&name.nfc().collect::<String>())).then(|| stored.clone())
 }
 
-/// Returns the page of `list` for the `filters` as they are spelled, or for their clean names if that is
+/// Returns the page of `list` for the `filters` as they are spelled, or for their clean names if that whole list is
 /// empty. An empty filter, as a form sends it, is no filter.
 pub fn filter_by_names<const N: usize, T, E>(
     filters: [&Option<String>; N],
-    list: impl Fn([Option<&str>; N]) -> Result<Page<T>, E>,
+    request: PageRequest<'_>,
+    list: impl Fn([Option<&str>; N], PageRequest<'_>) -> Result<Page<T>, E>,
 ) -> Result<Page<T>, E> {
     let spelled = filters.map(|filter| filter.as_deref().filter(|text| !text.is_empty()));
     let cleaned = spelled.map(|filter| filter.map(clean_name));
     let cleaned = cleaned.each_ref().map(Option::as_deref);
-    match list(spelled)? {
-        page if page.items.is_empty() && cleaned != spelled => list(cleaned),
-        page => Ok(page),
+    if cleaned == spelled {
+        return list(spelled, request);
+    }
+    // Every page must select the same spelling, whatever its cursor.
+    let mut cursor = None;
+    loop {
+        let first_request = PageRequest {
+            after: cursor.as_deref(),
+            limit: 1,
+        };
+        match list(spelled, first_request)? {
+            page if !page.items.is_empty() => return list(spelled, request),
+            Page { next: None, .. } => return list(cleaned, request),
+            Page { next, .. } => cursor = next,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Lists `rows` of one name. Like a scan with a budget, each page examines one row.
+    fn collect_indexes(rows: &[&str], filter: &str) -> Vec<usize> {
+        let (mut indexes, mut cursor) = (Vec::new(), None::<String>);
+        loop {
+            let request = PageRequest {
+                after: cursor.as_deref(),
+                limit: 10,
+            };
+            let page = filter_by_names([&Some(filter.to_owned())], request, |[name], request| {
+                let index = request.after.map_or(0, |cursor| cursor.parse().unwrap());
+                Ok::<_, ()>(Page {
+                    items: Vec::from_iter((name == Some(rows[index])).then_some(index)),
+                    next: (index + 1 < rows.len()).then(|| (index + 1).to_string()),
+                })
+            });
+            let Page { items, next } = page.unwrap();
+            indexes.extend(items);
+            cursor = next;
+            if cursor.is_none() {
+                return indexes;
+            }
+        }
+    }
+
+    #[test]
+    fn all_pages_select_one_spelling() {
+        assert_eq!(collect_indexes(&["a", "a ", "a", "a "], "a "), [1, 3]);
+        assert_eq!(collect_indexes(&["a", "b", "a"], "a "), [0, 2]);
     }
 }

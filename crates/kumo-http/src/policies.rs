@@ -54,17 +54,21 @@ pub async fn list_items(
 ) -> ApiResult {
     respond_with_page(&state, parameters, true, |rows, filter, request| {
         search_list(filter.search.as_deref(), request, |request| {
-            filter_by_names([&filter.item, &filter.barcode], |[item, barcode]| {
-                let Some(item) = item else {
-                    return query::list_items(rows, barcode, request);
-                };
-                let entry = query::get_item(rows, item)?
-                    .filter(|entry| barcode.is_none() || entry.barcode.as_deref() == barcode);
-                Ok(query::Page {
-                    items: Vec::from_iter(entry),
-                    next: None,
-                })
-            })
+            filter_by_names(
+                [&filter.item, &filter.barcode],
+                request,
+                |[item, barcode], request| {
+                    let Some(item) = item else {
+                        return query::list_items(rows, barcode, request);
+                    };
+                    let entry = query::get_item(rows, item)?
+                        .filter(|entry| barcode.is_none() || entry.barcode.as_deref() == barcode);
+                    Ok(query::Page {
+                        items: Vec::from_iter(entry),
+                        next: None,
+                    })
+                },
+            )
         })
     })
     .await
@@ -88,7 +92,7 @@ pub async fn list_lots(
     parameters: Parameters<LotFilter>,
 ) -> ApiResult {
     respond_with_page(&state, parameters, true, |rows, filter, request| {
-        filter_by_names([&filter.item], |[item]| {
+        filter_by_names([&filter.item], request, |[item], request| {
             query::list_lots(rows, item, filter.expires_by, request)
         })
     })
@@ -103,7 +107,7 @@ pub async fn list_holds(
     parameters: Parameters<HoldFilter>,
 ) -> ApiResult {
     respond_with_page(&state, parameters, true, |rows, filter, request| {
-        filter_by_names([&filter.item], |[item]| {
+        filter_by_names([&filter.item], request, |[item], request| {
             query::list_holds(rows, item, request)
         })
     })

@@ -428,7 +428,15 @@ pub async fn print_list<F: clap::Args + Serialize>(
         .visit_pages(list.path, &filter, range, write_page)
         .await
     {
-        Ok(end) => format.write_end(&mut output, &end, item_count),
+        Ok(end) => {
+            if item_count == 0
+                && [PERIOD_REPORT.path, STOCK_CARD.path].contains(&list.path)
+                && let Some(site) = serde_json::to_value(&filter)?["site"].as_str()
+            {
+                super::reports::check_site(client, site).await?;
+            }
+            format.write_end(&mut output, &end, item_count)
+        }
         // The document is open, so the error becomes its last member.
         Err(error) if is_json && item_count > 0 && !error.is::<io::Error>() => {
             let error = error

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use kumo_documents::report::REPORT_COLUMNS;
 use kumo_documents::spreadsheet::CsvExport;
-use kumo_ledger::query::HoldItem;
+use kumo_ledger::query::{HoldItem, SiteItem};
 use reqwest::Method;
 use serde::Serialize;
 use serde_json::{Value, json};
@@ -58,6 +58,28 @@ fn get_rows<'a>(report: &'a Value, field: &str) -> &'a [Value] {
     report[field].as_array().map_or(&[], Vec::as_slice)
 }
 
+/// Fails unless the node knows `site`. Without this check, a mistyped name would look like a site without stock.
+pub(super) async fn check_site(client: &Client, site: &str) -> Result<()> {
+    let (name, mut sites) = (kumo_documents::normalize_name(site), Vec::new());
+    client
+        .visit_items("/v1/sites", &[], |item: SiteItem| sites.push(item))
+        .await?;
+    if sites
+        .iter()
+        .any(|item| item.site == site || item.site == name)
+    {
+        return Ok(());
+    }
+    for path in ["/v1/handoffs", "/v1/losses", "/v1/tasks"] {
+        let request =
+            (client.build_request(Method::GET, path)).query(&[("site", site), ("limit", "1")]);
+        if !get_rows(&client.fetch_json(request).await?, "items").is_empty() {
+            return Ok(());
+        }
+    }
+    anyhow::bail!("this node knows no site {site:?}; `kumo sites` lists their codes")
+}
+
 pub async fn print_site_report(
     client: &Client,
     arguments: SiteReportArguments,
@@ -73,6 +95,9 @@ pub async fn print_site_report(
     let report = client
         .fetch_object(request, |report| report["items"].is_array())
         .await?;
+    if get_rows(&report, "items").is_empty() {
+        check_site(client, &arguments.site).await?;
+    }
     let writers = get_rows(&report, "unsynchronized_writers");
     if !writers.is_empty() {
         let names = Vec::from_iter(

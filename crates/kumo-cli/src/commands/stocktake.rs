@@ -62,6 +62,9 @@ pub async fn run_stocktake_command(
                     items.push(item)
                 })
                 .await?;
+            if items.is_empty() {
+                super::reports::check_site(client, &site).await?;
+            }
             if is_json {
                 return Ok(print_json(&json!({"items": items}))?);
             }

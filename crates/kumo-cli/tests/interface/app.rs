@@ -277,6 +277,19 @@ fn removed_device_keeps_entries_of_another_member_until_they_are_confirmed() {
 }
 
 #[test]
+fn refused_erasure_is_tried_again() {
+    let hub = TestNode::start_founder();
+    let mut device = AppDevice::join(&hub, "writer");
+    let bundle_path = device.node.data_directory().join("unmerged-1.bundle");
+    std::fs::write(&bundle_path, "").unwrap();
+    hub.run_json(&["member", "remove", "tablet"]);
+    device.start(&[&hub]);
+    assert!(device.wait_for_event("kept").contains("former chain"));
+    std::fs::remove_file(bundle_path).unwrap();
+    device.wait_until_erased();
+}
+
+#[test]
 fn erasure_needs_the_answers_of_a_majority() {
     let hub = TestNode::start_founder();
     let second_hub = start_hub(&hub, "hub-2");

@@ -95,3 +95,27 @@ fn a_hub_deletes_the_index_of_entries_that_its_history_lacks() {
         json!([])
     );
 }
+
+#[test]
+fn a_report_of_an_unknown_site_fails() {
+    let hub = TestNode::start_founder();
+    hub.write_confirmed(&[
+        build_receive("north", "rice", 5),
+        json!({"type": "site.set", "site": "empty"}),
+    ]);
+    for command in [
+        &["site-report"][..],
+        &["report"],
+        &["stock-card", "--item", "beans"],
+        &["stocktake", "sheet"],
+    ] {
+        for site in ["north", "empty"] {
+            hub.run_text(&[command, &["--site", site]].concat(), b"");
+        }
+        hub.assert_command_fails(
+            &[command, &["--site", "nroth"]].concat(),
+            b"",
+            "no site \"nroth\"",
+        );
+    }
+}

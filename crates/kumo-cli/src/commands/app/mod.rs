@@ -5,6 +5,7 @@ mod merges;
 
 use std::cell::Cell;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Result, bail};
 use kumo_ledger::Ledger;
@@ -15,6 +16,10 @@ use self::channel::{Channel, read_line, read_secrets, send_event};
 use self::merges::report_merges;
 use super::serve::{RESTART_DELAY, ServeArguments, run_node, run_server};
 use super::status::describe_status;
+
+/// The first delay before a refused erasure is tried again. Each attempt restarts the node, so the delay doubles.
+const MIN_ERASURE_RETRY_DELAY: Duration = Duration::from_secs(5);
+const MAX_ERASURE_RETRY_DELAY: Duration = Duration::from_secs(6 * 3600);
 
 #[derive(Debug, clap::Args)]
 pub struct AppArguments {
@@ -100,22 +105,25 @@ async fn serve_until_erased(
     channel: &Channel,
 ) -> Result<()> {
     let mut erasure = directory.finish_erasure()?.then_some(Erasure::Completed);
+    let mut retry_delay = Duration::ZERO;
     loop {
-        let (may_erase, inventory) = match &erasure {
-            None => (true, None),
+        let (erasure_delay, inventory) = match &erasure {
+            None => (Duration::ZERO, None),
             Some(Erasure::Pending(inventory)) => {
                 send_event(
                     "kept",
                     "This device was removed. It keeps its data until the hubs have confirmed every write in it.",
                 );
-                (true, Some(inventory))
+                (Duration::ZERO, Some(inventory))
             }
             Some(Erasure::Refused(cause)) => {
                 send_event(
                     "kept",
                     &format!("This device was removed, and keeps its data: {cause}"),
                 );
-                (false, None)
+                retry_delay =
+                    (2 * retry_delay).clamp(MIN_ERASURE_RETRY_DELAY, MAX_ERASURE_RETRY_DELAY);
+                (retry_delay, None)
             }
             Some(Erasure::Completed) => {
                 send_event("erased", "");
@@ -129,10 +137,14 @@ async fn serve_until_erased(
         let supervise = async |node: &Node, api_url: &str| {
             send_event("ready", api_url);
             let _guard = StopEventGuard;
+            let wait_until_copied = async {
+                tokio::time::sleep(erasure_delay).await;
+                node.wait_until_copied(directory, inventory).await
+            };
             tokio::select! {
                 _ = channel.input_end.cancelled() => {}
                 _ = async { tokio::join!(report_merges(node), answer_status_requests(node, channel)) } => {}
-                addresses = node.wait_until_copied(directory, inventory), if may_erase => hub_addresses.set(Some(addresses)),
+                addresses = wait_until_copied => hub_addresses.set(Some(addresses)),
             }
         };
         run_node(directory, &mut options, false, supervise).await?;
