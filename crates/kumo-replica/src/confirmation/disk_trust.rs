@@ -6,7 +6,7 @@ use super::{ConfirmationDriver, quorum_requests::QuorumReports};
 use crate::{
     RequestError,
     context::Context,
-    local_log::readiness::Readiness,
+    local_log::{pending_loss::abandon_lost_checkpoints, readiness::Readiness},
     replication::{divergence::DivergenceMonitor, history_repair::HistoryRepair},
 };
 
@@ -48,6 +48,9 @@ impl DiskTrust<'_> {
         cause.map_or(Ok(()), |cause| Err(RequestError::TrustIneffective(cause)))?;
         self.confirmation
             .trust_own_disk(context, self.readiness, accepts_data_loss)?;
+        if accepts_data_loss {
+            abandon_lost_checkpoints(&mut context.storage, self.readiness);
+        }
         // After a reboot, the operator's word is about the votes only.
         if self.confirmation.machine().map(Confirmer::disk_state) != Some(DiskState::Unverified) {
             self.history_repair.waive_gap(&context.storage);

@@ -197,6 +197,17 @@ pub(crate) fn acknowledge_losses(
     storage.acknowledge_losses()
 }
 
+/// Gives up the checkpoints that damage took, as an operator asks. Others will get their indexes, and the destroyed
+/// writes may have spent rights, so the node then recovers as after a restore.
+pub(crate) fn abandon_lost_checkpoints(storage: &mut ChainStorage, readiness: &mut Readiness) {
+    if readiness.pending_loss == Some(LossKind::Damage) && storage.lacks_lost_checkpoints() {
+        readiness.pending_loss = Some(LossKind::Restore);
+        if let Err(error) = storage.change_records(vec![LossKind::Restore.build_record()]) {
+            tracing::warn!("cannot record that the lost checkpoints are abandoned: {error}");
+        }
+    }
+}
+
 /// Whether the disk may lack a write that this node has saved, whatever the cause.
 pub(crate) fn may_lack_own_writes(
     storage: &ChainStorage,
