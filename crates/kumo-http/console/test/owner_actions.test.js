@@ -1,0 +1,69 @@
+// console11, console12 and console13: the fixes of browser20, browser7 and browser6 on other inputs.
+
+import assert from "node:assert/strict";
+import { afterEach, beforeEach, test } from "node:test";
+import {
+  buildReceive,
+  device,
+  fillAndSave,
+  findButton,
+  hub,
+  openConsole,
+  openTab,
+  page,
+  RULES_VERSION,
+  startFixture,
+  stopFixture,
+  switchConsole,
+} from "./support.js";
+
+const skip = RULES_VERSION < 6;
+const LOT = { item: "rice", lot: "L 14" };
+
+beforeEach(async () => {
+  await startFixture();
+  await openConsole([
+    { ...buildReceive(hub.site, "rice", 10), ...LOT },
+    { type: "lot.set", ...LOT, expires_on: "2090-01-01" },
+  ]);
+});
+afterEach(stopFixture);
+
+for (const usesLink of [true, false]) {
+  const address = usesLink ? "its ended link" : "its plain address";
+  test(`clerks can sign in after a PIN browser has opened ${address}`, { skip, todo: usesLink }, async () => {
+    const url = usesLink ? device.runCommand(["console"]).url : page.url();
+    await device.sendRequest("POST", "/v1/accounts", { name: "Mary", scope: "clerk", pin: "1234" });
+    await openTab("People");
+    await fillAndSave(page, "Require a PIN in this browser", {});
+    await page.getByText("This browser now needs a PIN").waitFor();
+    await page.goto("about:blank");
+    await page.goto(url);
+    const stockButton = findButton(page, "Receive stock");
+    await stockButton.or(page.getByText("This token is wrong")).waitFor();
+    assert.ok(await stockButton.isVisible(), "the browser has lost its shared token");
+  });
+}
+
+for (const [spelling, lot] of Object.entries({ "two spaces": "L  14", "U+00A0": "L\u00a014", "one space": "L 14" })) {
+  const options = { skip, todo: lot !== LOT.lot };
+  test(`an admin's receipt keeps the date of a lot that is typed with ${spelling}`, options, async () => {
+    await switchConsole(hub);
+    await fillAndSave(page, "Receive stock", { item: "rice", lot, quantity: "5", expires_on: "2099-01-01" });
+    await page.waitForFunction(() => document.querySelector("dialog [role=alert]")?.textContent !== "");
+    const { items } = await hub.sendRequest("GET", "/v1/lots");
+    assert.deepEqual(items, [{ ...LOT, expires_on: "2090-01-01", held: false }]);
+  });
+}
+
+for (const hasCatalogue of [false, true]) {
+  const subject = `an invitation ${hasCatalogue ? "with" : "without"} a catalogue`;
+  test(`${subject} does not accept an unknown site`, { skip, todo: !hasCatalogue }, async () => {
+    if (hasCatalogue) hub.writeConfirmed([{ type: "site.set", site: hub.site, name: "Main warehouse" }]);
+    await switchConsole(hub);
+    await openTab("People");
+    await fillAndSave(page, "Invite a device", { name: "truck-2", device_site: "hbu" });
+    await page.locator("dialog [role=alert]:not(:empty), dialog .invitation").waitFor();
+    assert.equal(await page.locator("dialog .invitation").count(), 0);
+  });
+}
