@@ -9,6 +9,9 @@ A model tester found it on 2dee6307.
 - **Cost.** A history scan of up to 2^20 entries for such a conflict, also when groups are listed.
 - **No fix is possible for equal parts.** Of 100, each tablet records 50, one as a part and one as the rest. Either 100 arrived, or 50 arrived and both recorded those.
   The entries are the same, so the correction omits the second and flags the row.
-- **Open:** A bare `conflict.correct` omits and flags a different part too, and so does a group's correction before the dispatch has merged.
+  `known_issue_two_equal_parts_of_a_delivery_are_taken_for_a_repetition` shows it.
+- **A client's own `conflict.correct`** omitted a different part too. Its node now drafts the same amendments, and saves them in one batch with it, unless the request has an amendment.
+  `correction_of_one_conflict_counts_both_parts_of_a_delivery` failed first.
+- **Open:** A correction before the dispatch has merged omits the part, and flags its row.
 - **Tests.** `stock_repairs/deliveries.rs` in the interface tests: `correction_counts_both_parts_of_a_delivery_in_either_order`, `correction_omits_a_repeated_short_receipt_and_one_that_exceeds_the_dispatch`.
   `crates/kumo-http/console/test/deliveries.test.js`: "the correction of two devices' parts of one delivery counts both".

@@ -28,9 +28,16 @@ each group's preview with its correction. [week4](week4.md) has the flag rates.
 | A false return stood, unflagged | The omitted correction of the outdated delivery flagged only its destination. | It flags the source too. | `an_omitted_outdated_receipt_flags_its_source` |
 | A preview differed from its correction | It interleaved the amendments, which are saved first. | It uses the saved order. | `each_correction_changes_stock_transit_and_losses_as_its_preview_shows` |
 
-- **The goal of 200,000 histories is missed.** The last run had 60,000, before the last fix. It found that bug, and the seed below.
-- **One new excuse.** Transit and losses are not compared for a `handoff.accept` if another trip has its name, route and item with another quantity. See [week5](week5.md).
-- **Open.** Seed 3,005,008,649 leaves 1 in transit: an acceptance saw the previous trip of its name, and the excuse misses that.
-  In 9 of 10,000 histories of `variances.rs`, such as seed 24,265, counts keep wrong variances with a right sum. The one examined had two recounts before the leader saw the flag.
-  An amendment of a destroyed receipt gives a report a negative loss.
+## Ambiguous acceptances, and variances after recounts
+
+| How it showed | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| Counts kept wrong variances with a right sum, in 9 of 10,000 histories | The leader looked only at a row's last count, so a second recount hid that the first had cleared a flag. | It replays a row with two new counts, back to the count before them. | `a_second_recount_hides_no_wrong_variance` |
+| The same, after a reversal | A row with the cause `decision` was not replayed. | It gets a line that changes only variances. | `a_void_that_follows_a_recount_hides_no_wrong_variance` |
+| The same, after a restart of the leader | A new leader read only the flagged rows. | It also searches the last 4,096 entries for counts, and replays those rows once. | `a_new_leader_corrects_the_variances_of_recounted_rows` |
+
+- **Seed 3,005,008,649 is undecidable, and flagged.** A device saw an offer of 1, missed its return and the next dispatch of 2, and accepted 1. That is the short second trip, or
+  a contradicting report of the first while the second is on the road. The row has `repeated_receipt`, which the model now requires. See [week5](week5.md).
+- **Open.** A new leader misses a recount that is more than 4,096 entries old.
+SWEEP
 - **Not generated.** Merged chains.

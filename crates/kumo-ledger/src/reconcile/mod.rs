@@ -34,6 +34,8 @@ const MERGE_END_INTERVAL: Duration = Duration::from_millis(1500);
 const GAP_RETRY_INTERVAL: Duration = Duration::from_secs(30);
 /// After more new entries, reading the whole stock table is faster than reading their rows.
 const MAX_OBSERVED_ENTRIES: u64 = 1 << 17;
+/// The table does not show the flags that counts have cleared, so this many entries are then searched for counts.
+const RECENT_ENTRY_COUNT: u64 = 1 << 12;
 
 /// The postings of a row take at most about 45 MB. Beyond that, those with the same order and quantity are summed.
 const MAX_POSTING_COUNT: usize = 1 << 18;
@@ -216,7 +218,15 @@ impl Reconciler for StockReconciler {
         let entry_count = end.saturating_sub(start.unwrap_or(end));
         match start.filter(|_| entry_count <= MAX_OBSERVED_ENTRIES) {
             Some(start) => self.observe_entries(history, start..end, now)?,
-            None => self.observe_all_rows(history, now)?,
+            None => {
+                self.observe_all_rows(history, now)?;
+                let positions = end.saturating_sub(RECENT_ENTRY_COUNT)..end;
+                match self.observe_entries(history, positions, now) {
+                    // A hub whose history has a gap divides no delta.
+                    Err(ViewError::Pruned(_)) => {}
+                    result => result?,
+                }
+            }
         }
         if 1000 * u128::from(entry_count) > MIN_MERGE_RATE * elapsed.as_millis() {
             self.merge_end = now + MERGE_END_INTERVAL;

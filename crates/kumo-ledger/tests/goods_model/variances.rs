@@ -17,6 +17,8 @@ use crate::world::list_conflicts;
 
 const LOTS: [&str; 2] = ["A", "B"];
 const NODE_COUNT: usize = 4;
+/// From this seed on, the leader restarts before the last reconcile.
+const FIRST_RESTART_SEED: u64 = 1_000_000;
 
 #[derive(Default)]
 struct Shelf {
@@ -184,6 +186,9 @@ fn run_history(seed: u64, rules_version: u32) -> Result<(), String> {
         history.save_operation(node, &operation);
     }
     (0..NODE_COUNT).for_each(|node| history.fleet.synchronize_with_hub(node));
+    if seed >= FIRST_RESTART_SEED {
+        history.fleet.restart_process(0);
+    }
     history.fleet.reconcile_until_idle()?;
     for id in list_conflicts(history.fleet.confirmed_view()) {
         history.save_operation(
@@ -244,6 +249,11 @@ fn check_seeds(seeds: std::ops::Range<u64>) {
 #[test]
 fn variances_and_columns_equal_the_physical_events() {
     check_seeds(0..1500);
+}
+
+#[test]
+fn a_new_leader_corrects_the_variances_of_recounted_rows() {
+    check_seeds(FIRST_RESTART_SEED..FIRST_RESTART_SEED + 300);
 }
 
 #[test]

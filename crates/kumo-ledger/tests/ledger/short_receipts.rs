@@ -224,3 +224,13 @@ fn precheck_refuses_a_dispatch_to_its_own_source() {
         .assert_refused("ana", dispatch, "unknown_site");
     assert!(message.contains("both `north`"), "{message}");
 }
+
+#[test]
+#[should_panic(expected = "the truck with 25 has arrived")]
+fn known_issue_an_acceptance_of_one_of_two_open_trips_books_the_loss_of_the_other() {
+    let mut view = View::new().with_stock(100);
+    let offers = [30, 25].map(|quantity| view.write_offline("ana", build_offer(quantity)));
+    view.write("bo", build_acceptance(20));
+    assert_eq!(offers.map(|offer| view.merge(&offer)), [APPLIED; 2]);
+    assert_eq!(view.get_loss(), Some(5), "the truck with 25 has arrived");
+}
