@@ -39,5 +39,4 @@ each group's preview with its correction. [week4](week4.md) has the flag rates.
 - **Seed 3,005,008,649 is undecidable, and flagged.** A device saw an offer of 1, missed its return and the next dispatch of 2, and accepted 1. That is the short second trip, or
   a contradicting report of the first while the second is on the road. The row has `repeated_receipt`, which the model now requires. See [week5](week5.md).
 - **Open.** A new leader misses a recount that is more than 4,096 entries old.
-SWEEP
 - **Not generated.** Merged chains.
