@@ -70,8 +70,22 @@ pub struct SiteMerge {
 }
 
 impl FleetMonitor {
-    /// Every current member, by name.
-    pub fn list_members(&self, storage: &ChainStorage, env: &Environment) -> Vec<FleetMember> {
+    /// Every current member, by name. A device may never hear of an upgrade, so it marks only the `refused_keys`.
+    pub fn list_fleet(
+        &self,
+        context: &Context,
+        refused_keys: &BTreeSet<PublicKey>,
+    ) -> Vec<FleetMember> {
+        let mut members = self.list_members(&context.storage, &context.env);
+        if !context.storage.is_confirmer(&context.env.key()) {
+            for state in &mut members {
+                state.profile.needs_upgrade &= refused_keys.contains(&state.member.key);
+            }
+        }
+        members
+    }
+
+    fn list_members(&self, storage: &ChainStorage, env: &Environment) -> Vec<FleetMember> {
         let mut stored_counts = BTreeMap::<PublicKey, u64>::new();
         for (_, header, lengths) in storage.graph().iter_logs() {
             *stored_counts.entry(header.writer).or_default() += lengths.stored - lengths.confirmed;

@@ -239,7 +239,7 @@ impl Replica {
                 .map(Some);
             }
             Request::ListFleet => {
-                Reply::Fleet(self.fleet.list_members(&context.storage, &context.env))
+                Reply::Fleet(self.fleet.list_fleet(context, self.links.outdated_keys()))
             }
             Request::TrustHubs(names) => {
                 self.quorum_reports
