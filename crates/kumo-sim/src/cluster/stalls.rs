@@ -91,8 +91,6 @@ impl Cluster {
     /// After convergence, waives each log that a status reports as missing, and requires that every
     /// saved write which its member still stores is then confirmed, and that no member needs another waiver.
     pub(crate) fn confirm_blocked_writes(&mut self) -> Result<(), Violation> {
-        // These removed writers stay blocked for as long as the hub lists them, whatever its remedy.
-        let mut postponed_names = BTreeSet::new();
         for round in 0.. {
             let has_staged_writes = |node| {
                 let view = self
@@ -103,10 +101,8 @@ impl Cluster {
             // A removed node learns of no checkpoint, so only a hub can say that its writes are blocked.
             let is_waivable = |node: NodeId| {
                 let status = self.get_status(self.list_confirmers()[0]);
-                (status.iter().flat_map(|status| &status.blocked_writers)).any(|writer| {
-                    writer.name == self.nodes[node].name
-                        && (writer.is_waivable() || postponed_names.contains(&writer.name))
-                })
+                (status.iter().flat_map(|status| &status.blocked_writers))
+                    .any(|writer| writer.name == self.nodes[node].name && writer.is_waivable())
             };
             let is_blocked = |node: &NodeId| {
                 !self.nodes[*node].is_forked
@@ -185,22 +181,6 @@ impl Cluster {
                 self.converge()?;
                 continue;
             }
-            // A hub counts as a holder while it asks a removed node for the entries before an uploaded run. The operator
-            // waits for its next answer, as the status advises, and `MAX_WAIVER_ROUNDS` limits that.
-            let hub_status = self.get_status(self.list_confirmers()[0]);
-            let hub_writers = hub_status
-                .into_iter()
-                .flat_map(|status| status.blocked_writers);
-            let names = Vec::from_iter(
-                hub_writers
-                    .filter(|writer| !self.has_member_named(&writer.name) && !writer.is_waivable())
-                    .map(|writer| writer.name),
-            );
-            if !names.is_empty() {
-                postponed_names.extend(names);
-                self.statistics.count_event("postponed waiver");
-                continue;
-            }
             let writers = statuses
                 .into_iter()
                 .flat_map(|status| status.blocked_writers);
@@ -228,10 +208,6 @@ impl Cluster {
             self.converge()?;
         }
         self.check_writes_are_confirmed()
-    }
-
-    fn has_member_named(&self, name: &str) -> bool {
-        (self.chain().membership().members()).any(|member| member.name == name)
     }
 
     /// The oldest saved write that the responsive `node` stores and has not confirmed, with its end.

@@ -255,3 +255,43 @@ fn a_hub_shows_returned_writes_although_damage_took_all_of_its_staged_ones() {
         "the view lacks the returned write"
     );
 }
+
+#[test]
+fn the_repeated_uploads_of_a_removed_writer_do_not_withdraw_the_offer_of_a_waiver() -> TestResult {
+    let (mut cluster, log, _) = damage_log(DEVICE, &[1])?;
+    cluster.isolate_nodes(&[DEVICE]);
+    confirm_roles(&mut cluster, 0, &[(DEVICE, &[])])?;
+    let (keypair, database) = (
+        cluster.get_keypair(DEVICE).clone(),
+        *cluster.chain().database(),
+    );
+    let end = kumo_log::Head {
+        log,
+        length: OPERATIONS.len() as u64,
+    };
+    let batch = sign_operation(
+        &mut LogWriter::new(keypair, database, [1; 16]),
+        &[end],
+        b"later",
+    );
+    assert_eq!(cluster.import_batch(0, &batch)?, Ok(()));
+    let is_offered = |cluster: &Cluster, hub| {
+        (get_status(cluster, hub).blocked_writers.iter()).any(|writer| writer.is_waivable())
+    };
+    cluster.run_until(TIMEOUT, |cluster| {
+        (0..3).all(|hub| is_offered(cluster, hub))
+    })?;
+    cluster.heal_network();
+    // The hub asks for the predecessors of the first upload.
+    run_seconds(&mut cluster, 5)?;
+    for second in 0..700 {
+        for hub in 0..3 {
+            assert!(
+                is_offered(&cluster, hub),
+                "hub {hub} offers no waiver after {second} s"
+            );
+        }
+        run_seconds(&mut cluster, 1)?;
+    }
+    Ok(())
+}

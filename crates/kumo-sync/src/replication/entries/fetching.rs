@@ -139,7 +139,9 @@ impl EntryExchange {
             return;
         };
         state.record_stored(&(head.length.saturating_sub(1)..head.length));
-        if !is_stored && head.length > state.offer.end {
+        // A removed node repeats its upload, also after it has answered that it lacks the predecessors.
+        if !is_stored && head.length > state.offer.end.max(state.refused_length) {
+            state.refused_length = head.length;
             let range = LogRange {
                 log: head.log,
                 indexes: state.offer.start..head.length,

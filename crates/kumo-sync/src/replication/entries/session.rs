@@ -23,6 +23,8 @@ pub(super) struct PeerLog {
     pub announced_length: u64,
     /// What the peer can supply.
     pub offer: Range<u64>,
+    /// The greatest end of a refused run that has counted as an offer of its predecessors.
+    pub refused_length: u64,
     /// The first entry that the peer is known to store, and has not been sent as confirmed.
     pub first_awaited_index: Option<u64>,
 }
