@@ -37,6 +37,7 @@ impl Method {
     pub const RETIRED_LOGS: Self = Self(24);
     pub const LOG_ENDS: Self = Self(28);
     pub const IMPORT_NOTICE: Self = Self(29);
+    pub const CHECKPOINT_COMPARISON: Self = Self(37);
 }
 
 /// Who is to answer a request.

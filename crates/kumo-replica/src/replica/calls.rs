@@ -16,7 +16,10 @@ use crate::{
         proofs::answer_attestation_request,
         revocations::{RevocationRequest, deliver_revocation},
     },
-    replication::{missing_logs::EntrySources, retired_logs::knows_all_logs},
+    replication::{
+        divergence::answer_checkpoint_request, missing_logs::EntrySources,
+        retired_logs::knows_all_logs,
+    },
     rpc::{CompletedCall, IncomingCall, Method, ping::answer_ping, router::Delivery},
 };
 
@@ -99,6 +102,7 @@ impl Replica {
                 .answer_request(call.decode(env)?, context),
             Method::QUORUM_REPORT => self.quorum_reports.add_call(call.decode(env)?, env),
             Method::RETIRED_LOGS => self.retired_logs.answer_request(call.decode(env)?, context),
+            Method::CHECKPOINT_COMPARISON => answer_checkpoint_request(call.decode(env)?, context),
             Method::LOG_ENDS => answer_log_ends_request(call.decode(env)?, context),
             Method::IMPORT_NOTICE => self
                 .import_notices
@@ -118,6 +122,9 @@ impl Replica {
         if call.method == Method::LOG_ENDS {
             let request = codec::decode("request", &call.body).ok()?;
             self.loss_recovery.peer_ends.handle_failure(request);
+        } else if call.method == Method::CHECKPOINT_COMPARISON {
+            let request = codec::decode("request", &call.body).ok()?;
+            (self.divergence.pruned_positions).handle_failure(request, &mut self.context.peers);
         }
         Some(())
     }
@@ -167,6 +174,8 @@ impl Replica {
             Method::QUORUM_ROUTE => self
                 .quorum_route
                 .handle_response(call.decode()?, &context.peers),
+            Method::CHECKPOINT_COMPARISON => (self.divergence.pruned_positions)
+                .handle_response(call.decode()?, &mut context.peers),
             Method::LOG_ENDS if self.readiness.pending_loss.is_some() => {
                 (self.loss_recovery.peer_ends).handle_response(call.decode()?, context)
             }

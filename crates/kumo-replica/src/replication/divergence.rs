@@ -2,6 +2,7 @@
 //!
 //! A peer's claim of a difference has no proof, so it affects only its own link and the status.
 
+mod pruned_positions;
 mod view_comparison;
 
 use std::{collections::BTreeMap, time::Duration};
@@ -15,7 +16,8 @@ use kumo_sync::{
 use kumo_view::{Digest, ViewHandle};
 use serde::{Deserialize, Serialize};
 
-use self::view_comparison::ViewComparison;
+pub(crate) use self::pruned_positions::answer_checkpoint_request;
+use self::{pruned_positions::PrunedPositions, view_comparison::ViewComparison};
 use crate::{
     context::{
         Context, environment::Environment, event::Event, records::RecordKind, storage::ChainStorage,
@@ -115,6 +117,7 @@ pub(crate) struct DivergenceMonitor {
     /// The confirmer that last sent [`Comparison::Chosen`], while its link is open.
     chosen_peer: Option<(LinkId, PublicKey)>,
     pub views: ViewComparison,
+    pub pruned_positions: PrunedPositions,
 }
 
 /// Closes a link whose proofs of past epochs are invalid.
@@ -131,6 +134,7 @@ impl DivergenceMonitor {
         self.chosen_peer
             .take_if(|(chosen_link, _)| *chosen_link == link);
         self.views.remove_link(link);
+        self.pruned_positions.remove_link(link);
     }
 
     pub fn handle_comparison(
@@ -161,6 +165,9 @@ impl DivergenceMonitor {
                     return peers.set_chain_relation(link, ChainRelation::Pending);
                 }
                 let Some(is_shared) = position.is_shared(storage) else {
+                    if position.term.is_none() && is_member {
+                        self.pruned_positions.add_position(peers, link, &position);
+                    }
                     return;
                 };
                 if is_shared && is_member {
@@ -243,6 +250,7 @@ impl DivergenceMonitor {
     /// Updates the faults, and tells each member this node's position and fault.
     pub fn advance(&mut self, context: &mut Context, view: &ViewHandle) {
         self.compare_pending_positions(context);
+        self.pruned_positions.advance(context);
         self.is_bootstrapping = context.peers.local_status().is_catching_up;
         self.lacks_chosen_checkpoint = context.storage.find_missing_choice().is_some();
         self.faults

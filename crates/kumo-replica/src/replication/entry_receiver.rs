@@ -419,7 +419,12 @@ fn may_follow_other_chain(context: &Context, link: LinkId, run: &Run) -> bool {
                 peer.status
                     .is_none_or(|status| status.checkpoint_count > own_count)
             });
-            let limit = compared_count.unwrap_or(own_count);
+            // Without a route to a majority no answer may arrive, and a site must merge offline.
+            let has_route = context.peers.local_status().quorum_distance.is_some();
+            let limit = match peer.awaits_comparison && has_route {
+                true => 0,
+                false => compared_count.unwrap_or(own_count),
+            };
             !context.storage.is_confirmer(&peer.key)
                 && run
                     .slice

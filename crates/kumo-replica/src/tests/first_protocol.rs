@@ -6,7 +6,10 @@ use kumo_store::ChosenCheckpoint;
 use kumo_sync::test_support::open_log;
 
 use super::{replication::exchange_messages, *};
-use crate::replication::{Replicator, divergence::DivergenceMonitor};
+use crate::{
+    context::{calls::RpcCommand, event::Event},
+    replication::{Replicator, divergence::DivergenceMonitor},
+};
 
 const RELAY: u8 = 3;
 
@@ -100,7 +103,7 @@ fn a_pruned_relay_takes_no_write_from_a_device_of_another_chain_without_terms() 
 
 #[test]
 #[should_panic(expected = "the relay has taken the write of another chain")]
-fn known_issue_a_pruned_relay_takes_a_write_without_a_term_if_the_newest_log_ends_agree() {
+fn known_issue_an_offline_pruned_relay_takes_a_write_without_a_term_if_the_newest_log_ends_agree() {
     let mut relay = create_node(RELAY);
     install_chain(&mut relay, &[1, 2, 3, 4, 5, 6, 7]);
     let link = link_device(
@@ -112,6 +115,38 @@ fn known_issue_a_pruned_relay_takes_a_write_without_a_term_if_the_newest_log_end
         !send_run(&mut relay, link, 5),
         "the relay has taken the write of another chain"
     );
+}
+
+#[test]
+fn a_pruned_relay_with_a_quorum_takes_a_write_without_a_term_only_after_asking_a_hub() {
+    // `None` stands for a hub of release 0.3.0, which refuses the request.
+    for (response, is_expected) in [
+        (Some(Some(false)), false),
+        (Some(Some(true)), true),
+        (Some(None), true),
+        (None, true),
+    ] {
+        let (mut relay, mut monitor) = (create_node(RELAY), DivergenceMonitor::default());
+        install_chain(&mut relay, &[1, 2, 3, 4, 5, 6, 7]);
+        let mut status = *relay.context.peers.local_status();
+        status.quorum_distance = Some(1);
+        relay.context.peers.advance(Duration::ZERO, status);
+        let link = link_device(&mut relay, &mut monitor, &[9, 2, 3, 4, 5]);
+        monitor.advance(&mut relay.context, &relay.view);
+        let call =
+            std::iter::from_fn(|| relay.context.env.poll_event()).find_map(|event| match event {
+                Event::Rpc(RpcCommand::SendRequest(call)) => Some(call),
+                _ => None,
+            });
+        assert!(!send_run(&mut relay, link, 5), "{response:?}");
+        let request = codec::decode("request", &call.unwrap().body).unwrap();
+        let (positions, peers) = (&mut monitor.pruned_positions, &mut relay.context.peers);
+        match response {
+            Some(is_shared) => positions.handle_response((request, is_shared), peers),
+            None => (0..3).for_each(|_| positions.handle_failure(request, peers)),
+        }
+        assert_eq!(send_run(&mut relay, link, 5), is_expected, "{response:?}");
+    }
 }
 
 #[test]

@@ -82,6 +82,8 @@ pub struct Peer {
     upstream_count: u64,
     /// While this node has yet to reach the checkpoint that the peer had when they linked, the number that were compared.
     pub compared_count: Option<u64>,
+    /// Whether this node has pruned the peer's last checkpoint, and waits for a confirmer to compare it.
+    pub awaits_comparison: bool,
     chain_relation: ChainRelation,
     sent_status: Option<Status>,
     next_status_at: Duration,
@@ -252,6 +254,7 @@ impl Peers {
             is_subscribed: false,
             upstream_count: 0,
             compared_count: None,
+            awaits_comparison: false,
             chain_relation: ChainRelation::Unknown,
             sent_status: None,
             next_status_at: now,
@@ -360,6 +363,13 @@ impl Peers {
             if peer.chain_relation == ChainRelation::Refused {
                 (status.checkpoint_count, status.first_checkpoint_index) = (0, u64::MAX);
             }
+        }
+    }
+
+    /// Sets [`Peer::awaits_comparison`].
+    pub fn set_awaits_comparison(&mut self, link: LinkId, awaits_comparison: bool) {
+        if let Some(peer) = self.get_mut(link) {
+            peer.awaits_comparison = awaits_comparison;
         }
     }
 
