@@ -457,19 +457,30 @@ impl Tail {
             lengths.stored == lengths.confirmed
         });
         self.losing_runs.extend(forks);
-        for run in directory {
-            if self.is_detached(&run.log, run.start..run.end) {
-                self.detached_writers.insert(run.log, run.header.writer);
-                let runs = self.detached_runs.entry(run.log).or_default();
-                if runs.insert((run.start, stored.id), run.end).is_none() {
-                    self.pins.entry(stored.id).or_default().detached_run_count += 1;
-                }
-            }
-        }
+        self.pin_detached_runs(stored.id, directory);
         if !is_used {
             self.release_batch(wal, stored.id);
         }
         Ok(())
+    }
+
+    /// Keeps the batch `id` in the WAL for those of its `runs` that are detached.
+    pub fn pin_detached_runs(&mut self, id: u64, runs: Vec<RunInfo>) {
+        for run in runs {
+            if self.is_detached(&run.log, run.start..run.end) {
+                self.detached_writers.insert(run.log, run.header.writer);
+                let runs = self.detached_runs.entry(run.log).or_default();
+                if runs.insert((run.start, id), run.end).is_none() {
+                    self.pins.entry(id).or_default().detached_run_count += 1;
+                }
+            }
+        }
+    }
+
+    /// Whether `log` has detached runs, and the chain does not say which of its entries are confirmed.
+    pub fn is_detached_log_unknown(&self, log: &LogId) -> bool {
+        self.detached_runs.contains_key(log)
+            && !(self.graph.chain()).is_log_known(log, self.birth_counts[log])
     }
 
     /// Appends the runs of the batch `id` that begin at `starts`, which are sorted.

@@ -121,6 +121,17 @@ impl Graph {
         Ok(losing_branches)
     }
 
+    /// Drops the unconfirmed entries of `logs`, and stages those that depend on them.
+    pub fn remove_entries(&mut self, logs: &BTreeSet<LogId>) -> Result<(), LoadError> {
+        for log in logs {
+            self.truncate_log(log);
+        }
+        self.withdraw_held_entries();
+        self.hold_ready_entries()?;
+        self.state.remove_confirmed_logs();
+        Ok(())
+    }
+
     /// The logs that the unconfirmed entries depend on. It reads all of those entries.
     pub fn collect_referenced_logs(&self) -> Result<BTreeSet<LogId>, LoadError> {
         let mut logs = BTreeSet::new();

@@ -322,8 +322,10 @@ impl LocalWriter {
         env: &mut Environment,
         own_log: OwnLog,
     ) -> &LogWriter {
-        // A confirmer appends control entries before it has caught up, and no other one may be left to say whether a snapshot has them.
-        let min_birth_count = match own_log == OwnLog::Control && storage.is_confirmer(&env.key()) {
+        // A confirmer appends entries before it has caught up, and no other one may be left to say whether a snapshot has them.
+        let is_permanent = storage.is_confirmer(&env.key())
+            && (own_log == OwnLog::Control || RecordKind::DataLoss.is_present(storage));
+        let min_birth_count = match is_permanent {
             true => MAX_BIRTH_COUNT,
             false => 0,
         };

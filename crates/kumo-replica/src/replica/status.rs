@@ -409,6 +409,13 @@ impl StatusSources<'_> {
         for (log, indexes) in detached {
             let (count, first, last) =
                 (indexes.end - indexes.start, indexes.start, indexes.end - 1);
+            if storage.is_detached_log_unknown(&log) {
+                problems.push(format!(
+                    "{count} saved entries of an old log may be confirmed already, and wait for a hub or a backup \
+                     that has the history of that log. Their ids are {log}:{first} to {log}:{last}"
+                ));
+                continue;
+            }
             problems.push(format!(
                 "{count} saved entries follow a damaged one, and wait for a peer to supply it. \
                  They are intact, although `kumo history` omits them: do not enter them again. \

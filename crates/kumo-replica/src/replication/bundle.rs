@@ -208,7 +208,7 @@ pub(crate) fn export_records(
         } else if let Some(snapshot) = cursor.snapshot.take() {
             Message::Batch(snapshot)
         } else {
-            match take_entry_batch(storage, &mut cursor)? {
+            match take_entry_batch(storage, key, &mut cursor)? {
                 Some(batch) => Message::Batch(batch),
                 None => {
                     return Ok(Reply::Records {
@@ -229,11 +229,12 @@ pub(crate) fn export_records(
 /// The next batch of unconfirmed entries. Own entries need no limit, since the reply waits until they are durable.
 fn take_entry_batch(
     storage: &mut ChainStorage,
+    key: &PublicKey,
     cursor: &mut ExportCursor,
 ) -> Result<Option<Bytes>, StoreError> {
     let withheld = match &mut cursor.withheld {
         Some(batches) => batches,
-        batches => batches.insert(encode_withheld_entries(storage)?),
+        batches => batches.insert(encode_withheld_entries(storage, key)?),
     };
     let graph = storage.graph_mut();
     let pending = cursor.pending.get_or_insert_with(|| {
@@ -245,7 +246,10 @@ fn take_entry_batch(
 }
 
 /// Encodes the entries that follow checkpoints which this node lacks, and then those that follow a lost entry.
-fn encode_withheld_entries(storage: &ChainStorage) -> Result<VecDeque<Bytes>, StoreError> {
+fn encode_withheld_entries(
+    storage: &ChainStorage,
+    key: &PublicKey,
+) -> Result<VecDeque<Bytes>, StoreError> {
     let (graph, mut runs) = (storage.graph(), Vec::new());
     for (log, ..) in graph.iter_logs() {
         let mut index = graph.get_relayable_length(&log);
@@ -256,9 +260,12 @@ fn encode_withheld_entries(storage: &ChainStorage) -> Result<VecDeque<Bytes>, St
     }
     if storage.get_detached_entry_count() > 0 {
         let stored = storage.load_unconfirmed_runs(PublicKey::default(), usize::MAX)?;
+        // An import would fail on the entries of a log that even a confirmer does not know.
+        let is_confirmer = storage.is_confirmer(key);
         runs.extend(
             stored
                 .into_iter()
+                .filter(|run| !(is_confirmer && storage.is_detached_log_unknown(&run.slice.log)))
                 .filter(|run| run.slice.start > graph.get_stored_length(&run.slice.log)),
         );
     }

@@ -41,6 +41,8 @@ const REWRITE_INTERVAL_PER_LOG: Duration = Duration::from_millis(5);
 const REWRITE_BURST: u32 = 16;
 /// With more looked-up logs, the node forgets those that it has no entries of.
 const MAX_KNOWN_LOGS: usize = 32_768;
+/// How long a confirmer waits for the logs that block a snapshot, while no linked node has their history.
+const DETACH_DELAY: Duration = Duration::from_secs(10);
 /// The most requests of peers that wait for a job.
 const MAX_PENDING_REPLIES: usize = 64;
 
@@ -69,6 +71,8 @@ pub(crate) struct RetiredLogs {
     pending_reply_count: usize,
     /// When the whole burst of rewrites is available again.
     rewrites_end_at: Duration,
+    /// When the entries that block a snapshot are detached, unless a source of their history appears.
+    detach_at: Option<Duration>,
 }
 
 fn get_position(chain: &ChainState) -> ChainPosition {
@@ -169,6 +173,7 @@ impl RetiredLogs {
         next_chain: Option<&ChainState>,
     ) {
         if next_chain.is_none() {
+            self.detach_at = None;
             self.scan_history(context, history_repair);
         }
         if next_chain
@@ -182,6 +187,9 @@ impl RetiredLogs {
             return;
         }
         self.search_at = context.env.now() + SEARCH_INTERVAL;
+        if let Some(chain) = next_chain {
+            self.detach_blocking_logs(context, chain);
+        }
         let request = match next_chain {
             Some(chain) => build_snapshot_request(&context.storage, chain),
             None => self.build_request(context, exchange),
@@ -210,6 +218,28 @@ impl RetiredLogs {
         {
             send_request(&mut context.env, destination, &request);
         }
+    }
+
+    /// Lets a confirmer install `chain` although no node can say which of its stored entries that confirms. Confirmation
+    /// may need this node, and the entries return to the graph once their logs are known.
+    fn detach_blocking_logs(&mut self, context: &mut Context, chain: &ChainState) {
+        let logs = list_undecidable_logs(context, chain);
+        let Context { storage, env, .. } = context;
+        if logs.is_empty() {
+            return self.detach_at = None;
+        }
+        if !env.is_due(*self.detach_at.get_or_insert(env.now() + DETACH_DELAY)) {
+            return;
+        }
+        self.detach_at = None;
+        match storage.detach_logs(chain.horizon(), &logs) {
+            Ok(()) => tracing::warn!(
+                log_count = logs.len(),
+                "detached the entries of old logs whose history no linked node has"
+            ),
+            Err(error) => tracing::warn!("cannot detach the entries of old logs: {error}"),
+        }
+        env.emit_event(Event::ChainChanged);
     }
 
     fn build_request(
@@ -358,6 +388,39 @@ impl RetiredLogs {
                 responder.send_result(env, states.as_ref());
             }
         }
+    }
+}
+
+/// The logs that block the installation of `chain` on one of its confirmers, if all others are linked and no peer has the
+/// checkpoints in between. There is none if one is this node's own, since its new writes must follow that.
+fn list_undecidable_logs(context: &Context, chain: &ChainState) -> BTreeSet<LogId> {
+    let Context {
+        storage,
+        peers,
+        env,
+    } = context;
+    let (count, confirmers) = (storage.checkpoint_count(), &chain.confirmers().keys);
+    let is_linked = |key| (peers.iter()).any(|(_, peer)| peer.key == key && peer.status.is_some());
+    let has_source = (peers.iter().filter_map(|(_, peer)| peer.status))
+        .any(|status| (status.first_checkpoint_index..status.checkpoint_count).contains(&count));
+    if has_source
+        || chain.horizon() <= count
+        || !confirmers.contains(&env.key())
+        || !(confirmers.iter()).all(|key| *key == env.key() || is_linked(*key))
+    {
+        return BTreeSet::new();
+    }
+    let logs = BTreeSet::from_iter(
+        storage
+            .list_blocking_logs(chain)
+            .into_iter()
+            .map(|(log, _)| log),
+    );
+    let has_own_log = (storage.graph().iter_logs())
+        .any(|(log, header, _)| header.writer == env.key() && logs.contains(&log));
+    match has_own_log {
+        true => BTreeSet::new(),
+        false => logs,
     }
 }
 

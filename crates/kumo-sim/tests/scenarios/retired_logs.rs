@@ -357,38 +357,100 @@ fn a_hub_looks_up_its_log_at_a_hub_that_is_newer_than_the_snapshot() -> TestResu
 
 #[test]
 fn an_only_hub_with_an_entry_of_a_retired_log_replays_the_history_of_a_device() -> TestResult {
-    assert!(restore_only_hub(u64::MAX)?);
+    let cluster = &mut restore_hubs(1, u64::MAX, LATE)?;
+    cluster.run_for(TIMEOUT)?;
+    assert!(has_all_checkpoints(cluster, HUB));
+    assert!(!cluster.get_storage(HUB).unwrap().has_detached_entries());
     Ok(())
 }
 
 #[test]
+fn restored_hubs_detach_an_entry_of_a_retired_log_and_catch_up_from_pruned_devices() -> TestResult {
+    for hub_count in [1, 2] {
+        let cluster = &mut restore_hubs(hub_count, INTERVAL, LATE)?;
+        // The entry survives a power loss.
+        for _ in 0..2 {
+            cluster.run_for(TIMEOUT)?;
+            for hub in 0..hub_count {
+                assert!(has_all_checkpoints(cluster, hub), "hub {hub} stays behind");
+                let storage = cluster.get_storage(hub).unwrap();
+                assert_eq!(storage.get_detached_entry_count(), 1);
+                let problems = get_status(cluster, hub).problems.join("\n");
+                assert!(
+                    problems.contains("1 saved entries of an old log"),
+                    "{problems}"
+                );
+            }
+            cluster.stop_node(HUB, true);
+            cluster.start_node(HUB)?;
+        }
+        cluster.run_for(TIMEOUT)?;
+        (0..hub_count).try_for_each(|hub| cluster.trust_disk(hub))?;
+        confirm_write(cluster, HUB)?;
+        cluster.converge()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_restored_only_hub_that_writes_offline_catches_up_from_pruned_devices() -> TestResult {
+    let cluster = &mut restore_hubs(1, INTERVAL, LATE)?;
+    cluster.isolate_nodes(&[HUB]);
+    run_seconds(cluster, 60)?;
+    let write = save_operations(cluster, HUB, &[PUT])?;
+    cluster.heal_network();
+    cluster.run_for(TIMEOUT)?;
+    assert!(has_all_checkpoints(cluster, HUB), "the hub stays behind");
+    cluster.trust_disk(HUB)?;
+    wait_until_confirmed(cluster, write)?;
+    cluster.converge()
+}
+
+#[test]
 #[should_panic(expected = "the only hub stays behind")]
-fn known_issue_an_only_hub_with_an_entry_of_a_retired_log_stays_behind_pruned_devices() {
+fn known_issue_an_only_hub_whose_backup_has_an_own_unconfirmed_write_stays_behind_pruned_devices() {
+    let cluster = &mut restore_hubs(1, INTERVAL, HUB).unwrap();
+    cluster.run_for(TIMEOUT).unwrap();
     assert!(
-        restore_only_hub(INTERVAL).unwrap(),
+        has_all_checkpoints(cluster, HUB),
         "the only hub stays behind"
     );
 }
 
-/// Returns whether the hub regains the chain from devices that keep `retained_entry_count` entries.
-fn restore_only_hub(retained_entry_count: u64) -> Result<bool, Violation> {
+fn has_all_checkpoints(cluster: &Cluster, node: NodeId) -> bool {
+    get_status(cluster, node).checkpoint_count == cluster.chain().checkpoint_count()
+}
+
+/// Restores all `hub_count` hubs with a staged entry of `writer`, whose log has since been retired. The devices keep
+/// `retained_entry_count` entries.
+fn restore_hubs(
+    hub_count: usize,
+    retained_entry_count: u64,
+    writer: NodeId,
+) -> Result<Cluster, Violation> {
     let mut config = create_config(5);
-    (config.hub_count, config.confirmer_count) = (1, 1);
+    (config.hub_count, config.confirmer_count) = (hub_count, hub_count);
     config.snapshots.retained_entry_count = retained_entry_count;
     config.snapshots.device_delay = std::time::Duration::ZERO;
-    let cluster = &mut start_with_config(config)?;
+    let mut cluster = start_with_config(config)?;
     let lost_head = Head {
         length: 1,
-        ..open_log(cluster, 1).head()
+        ..open_log(&cluster, 1).head()
     };
-    let staged = sign_operation(&mut open_log(cluster, 2), &[lost_head], b"staged");
+    let mut log = LogWriter::new(
+        cluster.get_keypair(writer).clone(),
+        *cluster.chain().database(),
+        kumo_chain::set_birth_count([2; 16], cluster.chain().next_birth_count()),
+    );
+    let staged = sign_operation(&mut log, &[lost_head], b"staged");
     assert_eq!(cluster.import_batch(HUB, &staged)?, Ok(()));
-    run_seconds(cluster, 2)?;
-    let backup = cluster.back_up_disk(HUB);
-    retire_logs(cluster)?;
-    run_seconds(cluster, 30)?;
-    cluster.restore_disk(HUB, &backup);
-    cluster.start_node(HUB)?;
-    cluster.run_for(TIMEOUT)?;
-    Ok(get_status(cluster, HUB).checkpoint_count == cluster.chain().checkpoint_count())
+    run_seconds(&mut cluster, 2)?;
+    let backups = Vec::from_iter((0..hub_count).map(|hub| cluster.back_up_disk(hub)));
+    retire_logs(&mut cluster)?;
+    run_seconds(&mut cluster, 30)?;
+    for (hub, backup) in backups.iter().enumerate() {
+        cluster.restore_disk(hub, backup);
+    }
+    (0..hub_count).try_for_each(|hub| cluster.start_node(hub))?;
+    Ok(cluster)
 }

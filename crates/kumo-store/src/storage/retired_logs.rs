@@ -1,7 +1,9 @@
 //! Changes what the chain state has of the retired logs.
 
+use std::collections::BTreeSet;
+
 use kumo_chain::{ChainState, LogState, get_birth_count};
-use kumo_log::{LogId, PublicKey};
+use kumo_log::{LogId, PublicKey, batch::read_directory};
 
 use super::Storage;
 use crate::error::StoreError;
@@ -21,6 +23,40 @@ impl Storage {
         logs.map(|(log, header, _)| (log, get_birth_count(&header)))
             .filter(|(log, birth_count)| !chain.is_log_known(log, *birth_count))
             .collect()
+    }
+
+    /// Whether `log` has detached entries, and the chain does not say which of them are confirmed.
+    pub fn is_detached_log_unknown(&self, log: &LogId) -> bool {
+        (self.tail.as_ref()).is_some_and(|tail| tail.is_detached_log_unknown(log))
+    }
+
+    /// Makes `logs`, which are older than `checkpoint_count`, unknown. Their unconfirmed entries leave the graph, and stay
+    /// in the WAL as detached ones until their log is known again.
+    pub fn detach_logs(
+        &mut self,
+        checkpoint_count: u64,
+        logs: &BTreeSet<LogId>,
+    ) -> Result<(), StoreError> {
+        self.change_tail(|tail, wal, history| {
+            let mut directories = Vec::new();
+            for stored in wal.iter_batches() {
+                let mut runs = read_directory(&stored.read_content()?.1)?;
+                runs.retain(|run| logs.contains(&run.log));
+                directories.push((stored.id, runs));
+            }
+            let mut chain = tail.graph.chain().clone();
+            let other_logs = tail.graph.iter_logs().map(|(log, ..)| log);
+            let other_logs = other_logs.filter(|log| !logs.contains(log));
+            chain.forget_logs(checkpoint_count, |_, _| true, other_logs);
+            history.set_smaller_chain(chain.clone());
+            // The runs are pinned also after a failure, since the graph has released them by then.
+            let removal = tail.graph.remove_entries(logs);
+            let reset = tail.graph.reset(&chain);
+            for (id, runs) in directories {
+                tail.pin_detached_runs(id, runs);
+            }
+            Ok(removal.and(reset).map(drop)?)
+        })
     }
 
     /// Forgets the retired logs that are older than `checkpoint_count`, except those of `kept_writer` and those that the
