@@ -33,6 +33,11 @@ def check_status(cluster):
             for node in cluster.nodes
             for problem in node.get_status()["problems"]
             if "cannot connect" in problem
+        ] + [
+            f"{node}: /v1/fleet has needs_upgrade for {item['name']}"
+            for node in cluster.nodes
+            for item in node.get_json("/v1/fleet").get("items", [])
+            if item["needs_upgrade"]
         ]
 
     poll_until(lambda: not list_false_problems(), 75, 1)

@@ -17,6 +17,7 @@ pub mod fuzzing;
 mod gossip;
 mod handle;
 mod listener;
+mod outdated_handshakes;
 mod quic;
 mod resolver;
 mod resume;

@@ -24,9 +24,10 @@ use rustls::{
     sign::CertifiedKey,
     time_provider::TimeProvider,
 };
+use tokio::time::Instant;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
-use crate::socket::Socket;
+use crate::{outdated_handshakes::OutdatedHandshakes, socket::Socket};
 
 /// The time for TCP's and TLS's handshakes together. It allows a round trip of 20 s.
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(45);
@@ -48,6 +49,9 @@ pub(crate) struct Session {
 pub(crate) struct Tls {
     pub connector: TlsConnector,
     pub acceptor: TlsAcceptor,
+    /// Replaces `acceptor` while `outdated_handshakes` are paused.
+    pub strict_acceptor: TlsAcceptor,
+    pub outdated_handshakes: OutdatedHandshakes,
 }
 
 /// What a connection is for.
@@ -132,8 +136,14 @@ impl Tls {
         server.alpn_protocols = PROTOCOL_NAMES.iter().map(format_name).collect();
         server.session_storage = Arc::new(NoServerSessionStorage {});
         server.send_tls13_tickets = 0;
+        let mut strict_server = server.clone();
+        let current_names =
+            (PROTOCOL_NAMES.iter()).filter(|(_, protocol)| *protocol != Protocol::OutdatedLink);
+        strict_server.alpn_protocols = current_names.map(format_name).collect();
         Self {
             connector: Arc::new(client).into(),
+            strict_acceptor: Arc::new(strict_server).into(),
+            outdated_handshakes: OutdatedHandshakes::default(),
             acceptor: Arc::new(server).into(),
         }
     }
@@ -145,7 +155,13 @@ impl Tls {
     }
 
     pub async fn accept(&self, socket: Socket) -> io::Result<Session> {
-        Session::new(self.acceptor.accept(socket).await?.into())
+        let acceptor = match self.outdated_handshakes.is_paused(Instant::now()) {
+            true => &self.strict_acceptor,
+            false => &self.acceptor,
+        };
+        let session = Session::new(acceptor.accept(socket).await?.into())?;
+        (self.outdated_handshakes).record_handshake(Instant::now(), session.protocol);
+        Ok(session)
     }
 }
 

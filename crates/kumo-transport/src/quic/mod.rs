@@ -37,6 +37,7 @@ use tokio::time::Instant;
 pub(crate) use streams::{BULK_STREAM, CONTROL_STREAM, QuicStreams};
 
 use crate::{
+    outdated_handshakes::OutdatedHandshakes,
     socket::{ByteCounters, select_source_ip},
     tls::{Protocol, Tls, identify_peer},
 };
@@ -70,6 +71,9 @@ pub(crate) struct Quic {
     endpoint: EndpointConfig,
     client: ClientConfig,
     server: ServerConfig,
+    /// Replaces `server` while `outdated_handshakes` are paused.
+    strict_server: ServerConfig,
+    outdated_handshakes: OutdatedHandshakes,
     counters: Arc<ByteCounters>,
 }
 
@@ -85,13 +89,18 @@ impl Quic {
             Box::new(RandomConnectionIdGenerator::new(CONNECTION_ID_BYTES))
         }));
         let client = QuicClientConfig::try_from(tls.connector.config().clone()).map(ParameterCheck);
-        let server = QuicServerConfig::try_from(tls.acceptor.config().clone()).map(ParameterCheck);
-        let mut server = ServerConfig::with_crypto(Arc::new(server.expect(SUITE_ERROR)));
-        server.max_incoming(256).incoming_buffer_size(8 << 10);
+        let [server, strict_server] = [&tls.acceptor, &tls.strict_acceptor].map(|acceptor| {
+            let server = QuicServerConfig::try_from(acceptor.config().clone()).map(ParameterCheck);
+            let mut server = ServerConfig::with_crypto(Arc::new(server.expect(SUITE_ERROR)));
+            server.max_incoming(256).incoming_buffer_size(8 << 10);
+            server
+        });
         Self {
             endpoint,
             client: ClientConfig::new(Arc::new(client.expect(SUITE_ERROR))),
             server,
+            strict_server,
+            outdated_handshakes: tls.outdated_handshakes.clone(),
             counters,
         }
     }
@@ -139,10 +148,17 @@ impl Quic {
     }
 
     pub async fn accept(&self, incoming: Incoming) -> io::Result<QuicSession> {
-        let (path, mut config) = (SharedPath::new(), self.server.clone());
+        let server = match self.outdated_handshakes.is_paused(Instant::now()) {
+            true => &self.strict_server,
+            false => &self.server,
+        };
+        let (path, mut config) = (SharedPath::new(), server.clone());
         config.transport_config(create_transport_config(&path));
         let local_ip = incoming.local_ip();
-        finish_handshake(incoming.accept_with(Arc::new(config))?, local_ip, path).await
+        let session =
+            finish_handshake(incoming.accept_with(Arc::new(config))?, local_ip, path).await?;
+        (self.outdated_handshakes).record_handshake(Instant::now(), session.protocol);
+        Ok(session)
     }
 }
 
