@@ -5,7 +5,10 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use kumo_log::PublicKey;
-use kumo_sync::{replication::Peers, topology::LinkId};
+use kumo_sync::{
+    replication::{Access, Peers},
+    topology::LinkId,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -56,6 +59,9 @@ impl ImportNotices {
             || (self.importing_links.iter()).filter_map(|link| Some(peers.get(*link)?.key));
         let importing_device =
             importing_keys().find(|key| awaits_devices && !storage.is_confirmer(key));
+        let importing_device = importing_device.or_else(|| {
+            (awaits_devices.then(|| find_unenrolled_importer(storage, peers))).flatten()
+        });
         readiness.importing_hub =
             importing_device.or(importing_keys().find(|key| storage.is_confirmer(key)));
         let is_unfinished = match storage.is_confirmer(&env.key()) {
@@ -108,6 +114,18 @@ impl ImportNotices {
     }
 }
 
+/// Returns a non-member that has as many checkpoints as this node, unless that has a quorum. It has them from a bundle,
+/// whose rest may enrol it, and cannot send a notice.
+fn find_unenrolled_importer(storage: &ChainStorage, peers: &Peers) -> Option<PublicKey> {
+    let checkpoint_count = storage.checkpoint_count();
+    if checkpoint_count == 0 || peers.local_status().quorum_distance.is_some() {
+        return None;
+    }
+    (peers.iter().map(|(_, peer)| peer))
+        .find(|peer| peer.access == Access::Unknown && peer.checkpoint_count() == checkpoint_count)
+        .map(|peer| peer.key)
+}
+
 /// Fails if this confirmer or a linked one has only part of a bundle.
 pub(super) fn check_imports(
     storage: &ChainStorage,
@@ -116,7 +134,8 @@ pub(super) fn check_imports(
     if readiness.is_import_unfinished() {
         return Err(RequestError::ImportUnfinished);
     }
-    let name = (readiness.importing_hub).and_then(|key| storage.find_name(&key));
+    let name = (readiness.importing_hub)
+        .map(|key| storage.find_name(&key).unwrap_or_else(|| key.to_string()));
     name.map_or(Ok(()), |name| Err(RequestError::PeerImportUnfinished(name)))
 }
 

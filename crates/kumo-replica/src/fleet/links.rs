@@ -110,7 +110,7 @@ impl LinkMonitor {
             .supply_genesis(context.storage.chain().genesis());
         self.record_hub_contact(context);
         self.watchdog.check_upstream(context, readiness);
-        close_idle_unknown_links(context, subscriptions);
+        close_idle_unknown_links(context, subscriptions, readiness);
     }
 
     /// Whether this node has a route to a confirmer.
@@ -211,15 +211,19 @@ fn lacks_compatible_majority(storage: &ChainStorage, peers: &Peers) -> bool {
     confirmers.keys.len() < confirmers.majority() + diverged_count
 }
 
-/// A node that is no member itself keeps its links, since it waits to be enrolled.
-fn close_idle_unknown_links(context: &mut Context, subscriptions: &Subscriptions) {
+/// A node that is no member itself keeps its links, since it waits to be enrolled. The link of an unfinished
+/// import must stay, because it stops an election.
+fn close_idle_unknown_links(
+    context: &mut Context,
+    subscriptions: &Subscriptions,
+    readiness: &Readiness,
+) {
     if context.storage.get_roles(&context.env.key()).is_empty() {
         return;
     }
-    let unknown = context
-        .peers
-        .iter()
-        .filter(|(_, peer)| peer.access == Access::Unknown);
+    let unknown = context.peers.iter().filter(|(_, peer)| {
+        peer.access == Access::Unknown && readiness.importing_hub != Some(peer.key)
+    });
     for (link, idle_since) in unknown
         .map(|(link, peer)| (link, peer.opened_at.max(peer.bulk_progress_at)))
         .collect::<Vec<_>>()
