@@ -288,3 +288,13 @@ fn grant_of_a_longer_merged_chain_is_obsolete_after_a_loss() {
         "not_owner",
     );
 }
+
+#[test]
+fn receipt_of_a_removed_member_is_a_conflict_and_stops_no_holder() {
+    let mut view = build_view(6);
+    let receipt = view.write_offline("ana", build_stock("receive", json!({"quantity": 5})));
+    view.revoked_writer = Some("ana");
+    assert_eq!(view.merge(&receipt), "writer_revoked");
+    assert!(view.is_conflict(&receipt));
+    view.write("bo", build_issue(6));
+}
