@@ -132,6 +132,25 @@ class Ledger:
         row = self.tables[table_name].get(operation[table_name])
         return row if row and operation.get("observed_instance", row["identity"]) == row["identity"] else None
 
+    def change_reservation(self, row, change):
+        """Adds `change` to the reservation `row`, which ends at 0. A negative one counts as drawn."""
+        name, quantity = row["reservation"], row["quantity"] + change
+        self.put_row("reservation", name, row | {"quantity": quantity} if quantity else None)
+        key = name, row["identity"]
+        self.put_row("drawn", key, self.tables["drawn"].get(key, 0) - min(change, 0))
+
+    def repost_reservation(self, operation, site, goods, change):
+        """Lets the open reservation that `operation` drew on follow the `change` that a decision has posted at `site`."""
+        if self.rules_version < 6 or not {"reservation", "observed_instance"} <= operation.keys():
+            return
+        row = self.find_instance("reservation", operation)
+        if row and (row["site"], row["item"], row["lot"]) == (site, *goods):
+            balance, reserved = self.tables["stock", site].get(goods, (0, 0))
+            drawn_quantity = self.tables["drawn"].get((row["reservation"], row["identity"]), 0)
+            change = max(-row["quantity"], min(change, drawn_quantity, max(0, balance - reserved)))
+            self.change_reservation(row, change)
+            self.change_stock(site, goods, 0, change)
+
     def withdraw_stock(self, site, goods, operation, writer):
         quantity, drawn_quantity = operation["quantity"], 0
         is_claim = not operation.get("completed") and not operation.get("observed_guaranteed")
@@ -144,11 +163,7 @@ class Ledger:
                 require_condition(quantity <= row["quantity"], "insufficient_stock")
             if is_matching and row["holder"] == writer:
                 drawn_quantity = min(quantity, row["quantity"])
-                self.put_row(
-                    "reservation",
-                    operation["reservation"],
-                    row | {"quantity": row["quantity"] - drawn_quantity} if drawn_quantity < row["quantity"] else None,
-                )
+                self.change_reservation(row, -drawn_quantity)
         elif is_claim:
             self.require_unreserved(site, goods, quantity)
         self.change_stock(site, goods, -quantity, -drawn_quantity)
@@ -260,6 +275,8 @@ class Ledger:
                 "stock.move": [("from", -quantity), ("to", quantity)],
             }.get(operation["type"], ()):
                 self.change_stock(operation[field], goods, sign * change)
+                if change < 0:
+                    self.repost_reservation(operation, operation[field], goods, sign * change)
 
     def apply_entry(self, entry, position, reported_reason):
         """Applies `entry` and returns its expected reason. An operation outside the model takes `reported_reason`.

@@ -131,6 +131,11 @@ const COUNT_NUMBER: Field = Field::from_observations(&[define_optional(
     tag::COUNTS,
     Kind::Ordinal,
 )]);
+const OBSERVED_RECEIPTS: Field = Field::from_observations(&[define_optional(
+    "observed_receipts",
+    tag::COUNTS,
+    Kind::Repeated(&AMOUNT),
+)]);
 const RECORDED: Field = Field::from_observations(&[
     define_lines(&[LOT, QUANTITY])
         .with_name("observed_lots")
@@ -205,7 +210,7 @@ const TYPES: &[OperationType] = &[
         [SHIPMENT FROM TO DISPATCHED_LINES WAYBILL COMPLETED OVERRIDE]),
     define_movement!("shipment.receive", SHIPMENT_RECEIVE: [SHIPMENT FROM TO SITE RECEIVED_LINES ADDITIONAL] INSTANCE),
     define_type!("shipment.join", SHIPMENT_JOIN: SHIPMENT RECEIPT),
-    define_type!("loss.acknowledge", LOSS_ACKNOWLEDGE: SITE ITEM LOT QUANTITY REASON),
+    define_type!("loss.acknowledge", LOSS_ACKNOWLEDGE: SITE ITEM LOT QUANTITY REASON; OBSERVED_RECEIPTS),
     define_type!("kv.put", KV_PUT: KEY VALUE),
     define_type!("kv.delete", KV_DELETE: KEY),
     define_type!("kv.transact", KV_TRANSACT: CONDITIONS MUTATIONS),

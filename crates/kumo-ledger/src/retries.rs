@@ -19,7 +19,7 @@ pub(crate) fn tolerates_duplicate(bytes: &[u8], rules_version: u32) -> bool {
     let mut is_tolerated = true;
     let result = visit_operations(bytes, |operation| {
         is_tolerated &= match &operation.action {
-            Action::Move(movement) => !matches!(movement.kind, MovementKind::AcknowledgeLoss(_)),
+            Action::Move(movement) => !matches!(movement.kind, MovementKind::AcknowledgeLoss(..)),
             Action::EndHandoff(_) | Action::Count(_) | Action::Decide(_) => true,
             // Any other row has no flag, and a later entry may have changed it since the first attempt.
             _ => false,

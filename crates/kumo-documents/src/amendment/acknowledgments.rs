@@ -129,7 +129,7 @@ impl Amendment {
             let lines = target.select_lines(None, |line| [line.item, line.lot] == names[1..]);
             let is_amendable = is_recent
                 && rules_version < kumo_ledger::RULES_VERSION_6
-                && matches!(&lines[..], [line] if matches!(line.movement.kind, MovementKind::AcknowledgeLoss(_)));
+                && matches!(&lines[..], [line] if matches!(line.movement.kind, MovementKind::AcknowledgeLoss(..)));
             let delta = sum_changes(&target, rules_version).filter(|_| !row.is_void);
             changes.extend(delta.map(|delta| LossChange {
                 id,

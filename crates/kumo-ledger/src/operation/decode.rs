@@ -425,7 +425,7 @@ impl<'a, const CHECK_TEXT: bool> Decoder<'a, CHECK_TEXT> {
     fn read_loss_acknowledgement(&mut self) -> Result<Movement<'a>, Malformed> {
         let stock = self.read_stock_key()?;
         Ok(Movement {
-            kind: MovementKind::AcknowledgeLoss(stock.site),
+            kind: MovementKind::AcknowledgeLoss(stock.site, Default::default()),
             source: None,
             destination: None,
             lines: Lines::One(Line::new(stock.item, stock.lot, self.read_quantity()?)),

@@ -13,8 +13,8 @@ pub use self::amendment::{Amendment, TargetLine};
 pub(crate) use self::decode::visit_entry;
 pub use self::decode::{decode_operations, get_writer_period, is_well_formed, visit_operations};
 pub use self::movement::{
-    HandoffEnd, Line, Lines, Movement, MovementKind, MovementOptions, ObservedCounts, Posting,
-    Shipment,
+    HandoffEnd, Line, Lines, Movement, MovementKind, MovementOptions, ObservedCounts,
+    ObservedReceipts, Posting, Shipment,
 };
 pub use self::observed::{Instance, Observed, ObservedDecisions};
 use crate::rows::{ItemRow, RecountCauses, SiteRow, StockKey};

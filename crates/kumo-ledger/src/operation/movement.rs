@@ -1,9 +1,15 @@
 //! Movements of goods, and their postings.
 
+use std::collections::BTreeSet;
 use std::ops::{Deref, DerefMut};
 
+use kumo_log::EntryId;
+use kumo_log::field::{Value, write_integer};
+
 use super::SiteList;
+use crate::names::iter_fields;
 use crate::rows::{StockKey, TransitLine, TransitRow, WriterPeriod};
+use crate::tag;
 
 /// An operation that moves goods between stock, transit and loss accounts.
 #[derive(Clone)]
@@ -31,8 +37,33 @@ pub enum MovementKind<'a> {
     Dispatch(Shipment<'a>),
     /// Each line's `expected` leaves transit, and what it exceeds `quantity` by is lost.
     Receipt(Shipment<'a>),
-    /// The line's `quantity` leaves the losses of this site.
-    AcknowledgeLoss(&'a [u8]),
+    /// The line's `quantity` leaves the losses of this site that its writer saw.
+    AcknowledgeLoss(&'a [u8], ObservedReceipts<'a>),
+}
+
+/// The encoded hashes of the receipts whose open losses the writer of an acknowledgment saw, from rules version 6 on.
+#[derive(Clone, Copy, Default)]
+pub struct ObservedReceipts<'a>(pub(crate) &'a [u8]);
+
+impl ObservedReceipts<'_> {
+    fn hash_receipt(id: EntryId) -> u64 {
+        crate::rows::hash_instance(&id) % (1 << 35)
+    }
+
+    /// Returns the bytes for the receipts `ids`.
+    pub(crate) fn encode_ids(ids: impl Iterator<Item = EntryId>) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        for hash in BTreeSet::from_iter(ids.map(Self::hash_receipt)) {
+            write_integer(&mut bytes, tag::COUNTS, hash);
+        }
+        bytes
+    }
+
+    pub(crate) fn contains_id(self, id: EntryId) -> bool {
+        let hash = Self::hash_receipt(id);
+        iter_fields(self.0)
+            .any(|(_, value)| matches!(value, Value::Integer(other) if other == hash))
+    }
 }
 
 /// The name and route of a shipment or handoff.
@@ -302,7 +333,7 @@ impl<'a> Movement<'a> {
                 0 => None,
                 loss => Some((line.get_key(shipment.to), loss)),
             },
-            MovementKind::AcknowledgeLoss(site) => {
+            MovementKind::AcknowledgeLoss(site, _) => {
                 Some((line.get_key(site), -(line.quantity as i64)))
             }
             _ => None,

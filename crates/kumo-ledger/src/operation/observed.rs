@@ -5,7 +5,9 @@ use kumo_log::codec::encode_zigzag;
 use kumo_log::field::{write_bytes, write_integer};
 
 use super::decode::{read_lines, read_lot};
-use super::{Action, HandoffEnd, Line, Lines, Malformed, Movement, Operation, Target};
+use super::{
+    Action, HandoffEnd, Line, Lines, Malformed, Movement, MovementKind, Operation, Target,
+};
 use crate::rows::{RecountCauses, TransitLine};
 use crate::{MAX_QUANTITY, tag};
 
@@ -256,6 +258,11 @@ impl<'a> Movement<'a> {
         &mut self,
         reader: &mut FieldReader<'a, CHECK_TEXT>,
     ) -> Result<(), Malformed> {
+        if let MovementKind::AcknowledgeLoss(_, receipts) = &mut self.kind {
+            let start = reader.input;
+            while reader.read_optional_amount(tag::COUNTS)?.is_some() {}
+            receipts.0 = &start[..start.len() - reader.input.len()];
+        }
         if self.options.is_first_expiring && reader.has_next(tag::LIST_LENGTH) {
             self.read_selected_lots(reader)?;
         }
@@ -304,6 +311,9 @@ impl<'a> Movement<'a> {
     }
 
     fn write_observed_counts(&self, output: &mut Vec<u8>) {
+        if let MovementKind::AcknowledgeLoss(_, receipts) = self.kind {
+            output.extend_from_slice(receipts.0);
+        }
         if self.options.is_first_expiring {
             write_integer(output, tag::LIST_LENGTH, self.lines.len() as u64);
             for line in self.lines.iter() {

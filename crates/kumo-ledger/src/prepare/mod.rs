@@ -17,7 +17,7 @@ use kumo_view::{Context, Preparation, Transaction, ViewError, WriterView};
 
 pub(crate) use self::escrow::{names_foreign_protected_stock, takes_protected_stock};
 use crate::operation::{
-    Action, Instance, MovementKind, Observed, Operation, TaskChange, visit_entry,
+    Action, Instance, MovementKind, Observed, ObservedReceipts, Operation, TaskChange, visit_entry,
 };
 use crate::rows::{Reservation, StockKey, Table, Task};
 use crate::rules::Executor;
@@ -90,7 +90,7 @@ impl Preparer<'_> {
         type_value: u64,
     ) -> Result<(), ViewError> {
         // The operation borrows names from these.
-        let (transit, lots);
+        let (transit, lots, receipts);
         let mut target_bytes = Vec::new();
         let planned_quantity = operation
             .observed
@@ -120,10 +120,16 @@ impl Preparer<'_> {
                 if operation.type_tag == tag::STOCK_ADJUST {
                     self.observe_adjustment(movement, observed);
                 }
-                if let MovementKind::AcknowledgeLoss(site) = movement.kind {
-                    observed.counter = self
+                if let MovementKind::AcknowledgeLoss(site, _) = movement.kind
+                    && self.executor.has_rules_6()
+                {
+                    receipts = self
                         .executor
-                        .sum_booked_losses(movement.lines[0].get_key(site));
+                        .encode_open_receipts(movement.lines[0].get_key(site));
+                    movement.kind =
+                        MovementKind::AcknowledgeLoss(site, ObservedReceipts(&receipts));
+                    // Unlike one of rules version 5, it has seen no other receipt.
+                    observed.counter = Some(0);
                 }
                 if let Some((slot, value)) = &transit {
                     self.observe_shipment(movement, *slot, value, observed);

@@ -122,7 +122,7 @@ fn get_sites<'a>(operation: &Operation<'a>) -> [Option<&'a [u8]>; 2] {
             MovementKind::Dispatch(shipment) | MovementKind::Receipt(shipment) => {
                 [Some(shipment.from), Some(shipment.to)]
             }
-            MovementKind::AcknowledgeLoss(site) => [None, Some(site)],
+            MovementKind::AcknowledgeLoss(site, _) => [None, Some(site)],
         },
         Action::EndHandoff(end) => [None, end.destination.map(|stock| stock.site)],
         Action::Count(count) => [None, Some(count.stock.site)],

@@ -3,6 +3,8 @@
 use kumo_log::EntryId;
 use serde::{Deserialize, Serialize};
 
+use crate::operation::ObservedReceipts;
+
 /// A row with more parts forgets the entries of the oldest.
 const MAX_PART_COUNT: usize = 64;
 
@@ -16,13 +18,11 @@ struct LossPart {
     acknowledgment: Option<EntryId>,
 }
 
-/// A [record](super::decode_record) that divides a loss row. The first acknowledgment or withdrawal creates it.
+/// A [record](super::decode_record) that divides a loss row.
 #[derive(Default, Serialize, Deserialize)]
 pub struct LossParts {
     /// The period of its last change.
     pub period: i64,
-    /// What acknowledgments and withdrawals have subtracted from the loss row.
-    pub(crate) subtracted_quantity: i64,
     /// What was withdrawn of losses whose acknowledgments have no part.
     excess_quantity: i64,
     /// Oldest first. An acknowledgment keeps its parts with the quantity 0.
@@ -45,10 +45,15 @@ impl LossParts {
         self.period < period - 1
     }
 
-    /// Returns the quantity of the loss row.
-    pub(crate) fn sum_open_parts(&self) -> i64 {
-        let open_parts = self.parts.iter().filter(|part| part.is_open());
+    /// Returns what remains of the losses that a writer saw with `receipts`. Without those, it is the loss row's quantity.
+    pub(crate) fn sum_open_parts(&self, receipts: Option<ObservedReceipts<'_>>) -> i64 {
+        let open_parts = self.parts.iter().filter(|part| part.is_visible(receipts));
         open_parts.fold(0, |sum, part| sum.saturating_add(part.quantity))
+    }
+
+    /// Returns the known receipts of the parts that the loss row includes.
+    pub(crate) fn iter_open_receipts(&self) -> impl Iterator<Item = EntryId> {
+        (self.parts.iter().filter(|part| part.is_open())).filter_map(|part| part.receipt)
     }
 
     pub(crate) fn add_loss(&mut self, receipt: Option<EntryId>, quantity: i64) {
@@ -79,29 +84,23 @@ impl LossParts {
             let part = &mut self.parts[index];
             let quantity = part.quantity.min(remaining);
             (part.quantity, remaining) = (part.quantity - quantity, remaining - quantity);
-            if part.is_open() {
-                self.subtracted_quantity = self.subtracted_quantity.saturating_add(quantity);
-            }
         }
         self.excess_quantity = self.excess_quantity.saturating_add(remaining);
     }
 
-    /// Acknowledges `quantity` of the oldest `visible_quantity` open units, preferably a part that has exactly as many.
+    /// Acknowledges `quantity` of the oldest open units that a writer saw with `receipts`, preferably a part that has
+    /// exactly as many.
     pub(crate) fn acknowledge_loss(
         &mut self,
         id: EntryId,
         mut quantity: i64,
-        visible_quantity: i64,
+        receipts: Option<ObservedReceipts<'_>>,
     ) {
-        self.subtracted_quantity = self.subtracted_quantity.saturating_add(quantity);
-        let mut sum = 0_i64;
-        let exact_index = self.parts.iter().position(|part| {
-            sum = sum.saturating_add(part.quantity * i64::from(part.is_open()));
-            part.is_open() && part.quantity == quantity && sum <= visible_quantity
-        });
+        let exact_index = (self.parts.iter())
+            .position(|part| part.quantity == quantity && part.is_visible(receipts));
         let mut index = exact_index.unwrap_or(0);
         while quantity > 0 && index < self.parts.len() {
-            if self.parts[index].is_open() {
+            if self.parts[index].is_visible(receipts) {
                 quantity -= self.split_part(index, quantity, Some(id));
             }
             index += 1;
@@ -127,7 +126,6 @@ impl LossParts {
             return self.add_loss(None, old_quantity - new_quantity - withdrawn_quantity);
         };
         let mut remaining = (own_quantity - new_quantity).max(0);
-        self.subtracted_quantity = (self.subtracted_quantity - remaining).max(0);
         for index in (0..self.parts.len()).rev() {
             if remaining > 0 && is_own(&self.parts[index]) {
                 remaining -= self.split_part(index, remaining, None);
@@ -163,9 +161,9 @@ impl LossParts {
         self.parts
             .retain(|part| part.quantity > 0 || !part.is_open());
         if self.parts.len() > MAX_PART_COUNT {
-            let open_quantity = self.sum_open_parts();
+            let open_quantity = self.sum_open_parts(None);
             self.parts.drain(..=self.parts.len() - MAX_PART_COUNT);
-            self.add_loss(None, open_quantity - self.sum_open_parts());
+            self.add_loss(None, open_quantity - self.sum_open_parts(None));
             self.parts.rotate_right(1);
         }
     }
@@ -174,5 +172,11 @@ impl LossParts {
 impl LossPart {
     fn is_open(&self) -> bool {
         self.acknowledgment.is_none()
+    }
+
+    /// Whether it is open, and a writer saw it with `receipts`. A part without a receipt is old, so every writer has.
+    fn is_visible(&self, receipts: Option<ObservedReceipts<'_>>) -> bool {
+        self.is_open()
+            && (receipts.zip(self.receipt)).is_none_or(|(receipts, id)| receipts.contains_id(id))
     }
 }

@@ -1,50 +1,38 @@
 //! The losses that receipts book, and their acknowledgments.
 
 use kumo_log::{EntryId, codec};
-use kumo_view::Slot;
+use kumo_view::{Reason, Slot};
 
 use super::{Executor, describe_stock};
-use crate::operation::{Movement, MovementKind, Observed};
+use crate::operation::{Movement, MovementKind, Observed, ObservedReceipts};
 use crate::reason::INSUFFICIENT_STOCK;
 use crate::rows::{LossParts, StockKey, Table};
 
-/// The loss row of one key, and its parts.
-struct LossAccount {
-    slots: [Slot; 2],
-    loss: i64,
-    parts: Option<LossParts>,
-}
-
-impl LossAccount {
-    fn get_subtracted_quantity(&self) -> i64 {
-        (self.parts.as_ref()).map_or(0, |parts| parts.subtracted_quantity)
-    }
-
-    /// Returns what remains of the losses that the writer of an acknowledgment with `observed` saw.
-    fn compute_visible_loss(&self, observed: &Observed) -> i64 {
-        observed.counter.map_or(self.loss, |total| {
-            self.loss.min(total as i64 - self.get_subtracted_quantity())
-        })
+/// Returns the receipts that the writer of `movement` saw, if it is an acknowledgment that records them in `observed`.
+fn find_observed_receipts<'a>(
+    movement: &Movement<'a>,
+    observed: &Observed,
+) -> Option<ObservedReceipts<'a>> {
+    match movement.kind {
+        MovementKind::AcknowledgeLoss(_, receipts) => observed.counter.and(Some(receipts)),
+        _ => None,
     }
 }
 
 impl Executor<'_> {
-    fn read_loss_account(&mut self, key: StockKey<'_>) -> LossAccount {
+    /// Returns the slots of the loss row of `key` and of its parts, and those parts.
+    fn read_loss_parts(&mut self, key: StockKey<'_>) -> ([Slot; 2], LossParts) {
         let slots =
             [Table::Loss, Table::LossParts].map(|table| self.resolve_row(table, &key.names()));
-        LossAccount {
-            slots,
-            loss: self.read_record(slots[0]).unwrap_or(0),
-            parts: (self.read_record::<LossParts>(slots[1]))
-                .filter(|parts| !parts.is_expired(self.period)),
-        }
+        let parts = (self.read_record::<LossParts>(slots[1]))
+            .filter(|parts| !parts.is_expired(self.period))
+            .unwrap_or_else(|| LossParts::new(self.read_record(slots[0]).unwrap_or(0)));
+        (slots, parts)
     }
 
-    /// Returns the `counter` of an acknowledgment: the loss of `key` plus what has been subtracted from it.
-    pub(crate) fn sum_booked_losses(&mut self, key: StockKey<'_>) -> Option<u64> {
-        let account = self.read_loss_account(key);
-        let total = (account.loss.max(0)).saturating_add(account.get_subtracted_quantity());
-        Some(total as u64).filter(|&total| total <= crate::MAX_QUANTITY && self.has_rules_6())
+    /// Returns the bytes of the [`ObservedReceipts`] of a new acknowledgment of `key`.
+    pub(crate) fn encode_open_receipts(&mut self, key: StockKey<'_>) -> Vec<u8> {
+        ObservedReceipts::encode_ids(self.read_loss_parts(key).1.iter_open_receipts())
     }
 
     /// Whether `movement` acknowledges more than remains of the losses that its writer saw.
@@ -53,9 +41,10 @@ impl Executor<'_> {
         movement: &Movement<'_>,
         observed: &Observed,
     ) -> bool {
-        matches!(movement.kind, MovementKind::AcknowledgeLoss(_))
+        let receipts = find_observed_receipts(movement, observed);
+        matches!(movement.kind, MovementKind::AcknowledgeLoss(..))
             && (movement.loss_postings(self.context.rules_version())).any(|(key, delta)| {
-                self.read_loss_account(key).compute_visible_loss(observed) + delta < 0
+                self.read_loss_parts(key).1.sum_open_parts(receipts) + delta < 0
             })
     }
 
@@ -67,11 +56,12 @@ impl Executor<'_> {
         observed: &Observed,
         sign: i64,
     ) {
+        let receipts = find_observed_receipts(movement, observed);
         for (key, delta) in movement.loss_postings(self.context.rules_version()) {
             match sign {
                 _ if !self.has_rules_6() => self.add_to_loss_row(key, movement, sign, delta),
-                1 => self.replace_loss(id, key, [0, delta], observed),
-                -1 => self.replace_loss(id, key, [delta, 0], observed),
+                1 => self.replace_loss(id, key, [0, delta], receipts),
+                -1 => self.replace_loss(id, key, [delta, 0], receipts),
                 _ => {}
             }
         }
@@ -88,7 +78,7 @@ impl Executor<'_> {
             [old, new].map(|movement| movement.loss_postings(self.context.rules_version()).next());
         if let Some((key, _)) = postings[0].or(postings[1]) {
             let deltas = postings.map(|posting| posting.map_or(0, |(_, delta)| delta));
-            self.replace_loss(id, key, deltas, observed);
+            self.replace_loss(id, key, deltas, None);
         }
     }
 
@@ -100,10 +90,16 @@ impl Executor<'_> {
         sign: i64,
         delta: i64,
     ) {
+        if matches!(movement.kind, MovementKind::AcknowledgeLoss(_, receipts) if !receipts.0.is_empty())
+        {
+            self.reject(Reason::MALFORMED, || {
+                "`observed_receipts` needs rules version 6".into()
+            });
+        }
         let slot = self.resolve_row(Table::Loss, &key.names());
         let old_loss = self.read_record(slot).unwrap_or(0);
         let loss = self.add_quantity(old_loss, sign * delta);
-        if matches!(movement.kind, MovementKind::AcknowledgeLoss(_)) && sign > 0 && loss < 0 {
+        if matches!(movement.kind, MovementKind::AcknowledgeLoss(..)) && sign > 0 && loss < 0 {
             self.reject_acknowledgment(key, old_loss);
         }
         self.write_record(slot, loss);
@@ -115,17 +111,10 @@ impl Executor<'_> {
         id: EntryId,
         key: StockKey<'_>,
         [old, new]: [i64; 2],
-        observed: &Observed,
+        receipts: Option<ObservedReceipts<'_>>,
     ) {
-        let account = self.read_loss_account(key);
-        let (visible_loss, LossAccount { slots, loss, parts }) =
-            (account.compute_visible_loss(observed), account);
-        let is_acknowledgment = old.min(new) < 0;
-        if parts.is_none() && loss >= 0 && !is_acknowledgment && new >= old {
-            let loss = self.add_quantity(loss, new - old);
-            return self.write_record(slots[0], loss);
-        }
-        let mut parts = parts.unwrap_or_else(|| LossParts::new(loss));
+        let (slots, mut parts) = self.read_loss_parts(key);
+        let (visible_loss, is_acknowledgment) = (parts.sum_open_parts(receipts), old.min(new) < 0);
         match (is_acknowledgment, new >= old) {
             (false, true) => parts.add_loss(Some(id), new - old),
             (false, false) => parts.withdraw_loss(id, old, new),
@@ -133,11 +122,11 @@ impl Executor<'_> {
             (true, false) if old - new > visible_loss => {
                 self.reject_acknowledgment(key, visible_loss)
             }
-            (true, false) => parts.acknowledge_loss(id, old - new, visible_loss),
+            (true, false) => parts.acknowledge_loss(id, old - new, receipts),
         }
         parts.compact_parts();
         parts.period = self.period;
-        let loss = self.add_quantity(parts.sum_open_parts(), 0);
+        let loss = self.add_quantity(parts.sum_open_parts(None), 0);
         self.write_record(slots[0], loss);
         self.transaction.put(slots[1], &codec::encode(&parts));
     }

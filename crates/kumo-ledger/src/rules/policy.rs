@@ -244,7 +244,7 @@ impl Executor<'_> {
                 .into_iter()
                 .chain(movement.destination)
                 .for_each(|site| self.check_site(site));
-            if let MovementKind::AcknowledgeLoss(site) = movement.kind {
+            if let MovementKind::AcknowledgeLoss(site, _) = movement.kind {
                 self.check_site(site);
             }
             // A third site reports what it got, but only an end of the route can say that more was expected.

@@ -107,3 +107,23 @@ fn negative_loss_of_rules_5_waits_for_the_reversal_of_its_acknowledgment() {
     view.write("ana", build_decision("entry.reverse", &acknowledgment));
     assert_eq!(view.get_loss(), Some(60));
 }
+
+#[test]
+fn offline_acknowledgment_belongs_to_the_loss_of_its_own_receipt() {
+    for (other_loss, is_other_acknowledged) in [(10, true), (10, false), (5, true), (5, false)] {
+        let mut view = View::new().with_stock(1000);
+        let mut device = view.clone();
+        lose_rice(&mut view, "A", other_loss);
+        if is_other_acknowledged {
+            view.write("ana", build_acknowledgment(other_loss));
+        }
+        let [dispatch, receipt] = lose_rice(&mut device, "B", 5);
+        let acknowledgment = device.write("ana", build_acknowledgment(5));
+        let outcomes = [&dispatch, &receipt, &acknowledgment].map(|entry| view.merge(entry));
+        assert_eq!(outcomes, [APPLIED; 3]);
+        let expected = (!is_other_acknowledged).then_some(other_loss as i64);
+        assert_eq!(view.get_loss(), expected);
+        view.write("ana", build_amendment(&receipt, "quantity", 100));
+        assert_eq!(view.get_loss(), expected);
+    }
+}
