@@ -77,8 +77,15 @@ pub async fn export_view(
 ) -> Result<()> {
     let mut database =
         open_database(&file).with_context(|| format!("cannot export to {}", file.display()))?;
+    let opened_file_id = file_id::get_file_id(&file)?;
     let (mut printed_length, mut has_reached_node) = (None, false);
     loop {
+        // SQLite would go on writing to the deleted file.
+        ensure!(
+            file_id::get_file_id(&file).is_ok_and(|id| id == opened_file_id),
+            "{} was deleted or replaced during the export; run the command again",
+            file.display()
+        );
         let started_at = Instant::now();
         match update_database(client, &mut database).await {
             Ok(length) if printed_length.replace(length) == Some(length) => {}

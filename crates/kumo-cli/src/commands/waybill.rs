@@ -211,10 +211,16 @@ fn record_arrival(
             quantity > 0,
             "the waybill has no line {goods:?}; compare the item and the lot with it"
         );
-        for line in lines.iter().filter(|line| line["item"] == item) {
-            let listed_lot = line["lot"].as_str().unwrap_or_default();
+        for line in lines.iter() {
+            let [listed_item, listed_lot] =
+                ["item", "lot"].map(|field| line[field].as_str().unwrap_or_default());
             ensure!(
-                listed_lot.to_lowercase() != lot.to_lowercase(),
+                listed_item.to_lowercase() != item.to_lowercase()
+                    || lines.iter().any(|line| line["item"] == item),
+                "the waybill has no line {goods:?}; it spells that item {listed_item:?}"
+            );
+            ensure!(
+                listed_item != item || listed_lot.to_lowercase() != lot.to_lowercase(),
                 "the waybill has no line {goods:?}; it spells that lot {listed_lot:?}"
             );
         }

@@ -122,6 +122,33 @@ fn a_following_export_has_only_confirmed_entries() {
 }
 
 #[test]
+fn a_following_export_fails_once_its_file_is_deleted() {
+    let hub = TestNode::start_founder();
+    let path = hub.get_path("export.db");
+    let mut command = hub.build_command(&["export", "sqlite", path.to_str().unwrap(), "--follow"]);
+    let mut follower = (command
+        .stdout(Stdio::piped())
+        .stderr(Stdio::piped())
+        .spawn())
+    .unwrap();
+    let result = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| {
+        std::io::Read::read_exact(follower.stdout.as_mut().unwrap(), &mut [0]).unwrap();
+        std::fs::remove_file(&path).unwrap();
+        wait_until("the follower exits", || {
+            follower.try_wait().unwrap().is_some()
+        });
+    }));
+    follower.kill().unwrap();
+    let output = follower.wait_with_output().unwrap();
+    result.unwrap();
+    let message = String::from_utf8_lossy(&output.stderr);
+    assert!(
+        !output.status.success() && message.contains("was deleted or replaced"),
+        "{message}"
+    );
+}
+
+#[test]
 fn another_database_file_is_left_unchanged() {
     let node = TestNode::start_founder();
     let path = node.get_path("other.db");

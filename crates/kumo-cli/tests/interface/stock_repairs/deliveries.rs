@@ -253,6 +253,8 @@ fn arrival_with_a_misspelled_lot_or_a_repeated_line_is_refused() {
     for (arrivals, fragment) in [
         (&["--arrived=rice@A71=0"][..], "has no line"),
         (&["--arrived=rice@a17=35"], "spells that lot"),
+        (&["--arrived=Rice@A17=38"], "spells that item"),
+        (&["--arrived=RICE@B2=38"], "spells that item"),
         (&["--arrived=rice=10", "--arrived=rice@A17=13"], "twice"),
     ] {
         hub.assert_command_fails(

@@ -23,44 +23,71 @@ pub struct FormattedCell {
     pub date: Option<[u8; 2]>,
 }
 
-impl FormattedCell {
-    /// Returns the format in lower case, without its literals.
-    fn list_symbols(&self) -> String {
-        let (code, mut symbols) = (self.format_code.to_lowercase(), String::new());
-        // Every second part is a literal, a locale or a colour, and `\`, `_` and `*` take one character as a literal.
-        let mut characters = code.split(['"', '[', ']']).step_by(2).flat_map(str::chars);
-        while let Some(character) = characters.next() {
-            match character {
-                '\\' | '_' | '*' => drop(characters.next()),
-                _ => symbols.push(character),
-            }
+/// Returns `format_code` in lower case, without its literals.
+fn list_symbols(format_code: &str) -> String {
+    let (code, mut symbols) = (format_code.to_lowercase(), String::new());
+    // Every second part is a literal, a locale or a colour, and `\`, `_` and `*` take one character as a literal.
+    let mut characters = code.split(['"', '[', ']']).step_by(2).flat_map(str::chars);
+    while let Some(character) = characters.next() {
+        match character {
+            '\\' | '_' | '*' => drop(characters.next()),
+            _ => symbols.push(character),
         }
-        symbols
+    }
+    symbols
+}
+
+impl FormattedCell {
+    /// Returns the format's section `index`, or the first if it has none. With a condition, any section may apply.
+    fn list_sections(&self, index: usize) -> Vec<&str> {
+        let sections = Vec::from_iter(self.format_code.split(';').take(3));
+        match ["[<", "[>", "[="]
+            .iter()
+            .any(|start| self.format_code.contains(start))
+        {
+            true => sections,
+            false => vec![*sections.get(index).unwrap_or(&sections[0])],
+        }
     }
 
     /// Whether the format shows the year, the month and the day.
     fn list_date_parts(&self) -> [bool; 3] {
-        let symbols = self.list_symbols();
+        let symbols = list_symbols(&self.format_code);
         ['y', 'm', 'd'].map(|symbol| symbols.contains(symbol))
     }
 
     /// Whether the format shows a positive number as a percentage, or in thousands by a comma after its last digit.
     fn scales_number(&self) -> bool {
-        let symbols = self.list_symbols();
-        let section = symbols.split(';').next().unwrap_or_default();
-        let suffix = section
-            .rsplit_once(['0', '#', '?'])
-            .map(|(_, suffix)| suffix);
-        section.contains('%')
-            || section.contains(",.")
-            || suffix.is_some_and(|text| text.starts_with(','))
+        self.list_sections(0)
+            .into_iter()
+            .map(list_symbols)
+            .any(|section| {
+                let suffix = section
+                    .rsplit_once(['0', '#', '?'])
+                    .map(|(_, suffix)| suffix);
+                section.contains('%')
+                    || section.contains(",.")
+                    || suffix.is_some_and(|text| text.starts_with(','))
+            })
     }
 
-    /// Whether the format has a section for zero that shows nothing, as in `0;-0;;@`.
+    /// Whether the format may show neither a digit nor a dash for zero, as `0;-0;;@` and `#,###` do.
     fn hides_zero(&self) -> bool {
-        let section = self.format_code.split(';').nth(2);
-        section.is_some_and(|section| section.trim_matches(['"', ' ']).is_empty())
+        self.list_sections(2).into_iter().any(|section| {
+            let symbols = list_symbols(section);
+            let has_dash =
+                symbols.contains('-') || section.contains("\"-\"") || section.contains("\\-");
+            !(has_dash || symbols.contains('0') || symbols.contains("general"))
+        })
     }
+}
+
+fn check_zero_is_visible(row_number: u64, text: &str, hides_zero: bool) -> Result<()> {
+    ensure!(
+        !(hides_zero && text == "0"),
+        "row {row_number}: counted looks empty, but is a 0 that its format or the worksheet's options hide; clear the cell, or show the 0"
+    );
+    Ok(())
 }
 
 /// Whether `text` is a date whose meaning depends on the order of day and month.
@@ -89,6 +116,19 @@ impl Worksheet {
             .find(|number| self.rows.contains_key(number))
         {
             bail!("row {number} is hidden or filtered out; show it, or delete it");
+        }
+        for (index, column) in columns.iter().enumerate() {
+            let Some(column @ ("quantity" | "counted")) = *column else {
+                continue;
+            };
+            ensure!(
+                !markup.hidden_columns.contains(&index),
+                "the column {column} is hidden; show it, or delete it"
+            );
+            for (&number, cells) in self.rows.range(body_rows.clone()) {
+                let text = cells.get(index).map_or("", String::as_str);
+                check_zero_is_visible(number, text, column == "counted" && markup.hides_zeros)?;
+            }
         }
         for &(number, index) in markup.uncomputed_cells.range((header_number + 1, 0)..) {
             if let Some(column) = get_column(index) {
@@ -137,13 +177,11 @@ impl Worksheet {
                 ("counted_at", Some(_)) => bail!(
                     "row {number}: counted_at is a date cell, which has no time zone; type it as text, such as 2027-01-31T17:00:00+03:00"
                 ),
-                ("counted", None) if text == "0" && cell.hides_zero() => bail!(
-                    "row {number}: counted looks empty, but is a 0 that its format hides; clear the cell, or give it the format General"
-                ),
                 ("quantity" | "counted", None) if cell.scales_number() => bail!(
                     "row {number}: {column} has the format {:?}, which shows another number than its value {text}; give it the format General",
                     cell.format_code
                 ),
+                ("counted", None) => check_zero_is_visible(number, text, cell.hides_zero())?,
                 _ if VALUE_COLUMNS.contains(&column) => {}
                 (_, None)
                     if cell.format_code.bytes().all(|byte| byte == b'0')

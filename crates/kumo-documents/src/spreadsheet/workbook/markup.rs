@@ -1,4 +1,4 @@
-//! What `calamine` does not report of a workbook: its real size, hidden rows, and formulas without a result.
+//! What `calamine` does not report of a workbook: its real size, hidden cells, and formulas without a result.
 
 use std::collections::BTreeSet;
 use std::io::{self, BufReader, Cursor, Read};
@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use quick_xml::events::{BytesStart, Event};
 use zip::ZipArchive;
 
-use super::MAX_UNCOMPRESSED_BYTES;
+use super::{MAX_COLUMN_COUNT, MAX_UNCOMPRESSED_BYTES};
 
 /// A lower row shows no text.
 const MIN_ROW_HEIGHT_POINTS: f64 = 2.0;
@@ -33,6 +33,9 @@ pub fn check_size(archive: &mut Archive<'_>) -> Result<()> {
 #[derive(Default)]
 pub struct Markup {
     pub hidden_rows: BTreeSet<u64>,
+    pub hidden_columns: BTreeSet<usize>,
+    /// Whether the worksheet shows every 0 as an empty cell.
+    pub hides_zeros: bool,
     /// The row and column of each formula whose result is not stored, or is a placeholder.
     pub uncomputed_cells: BTreeSet<(u64, usize)>,
 }
@@ -123,6 +126,19 @@ impl Markup {
         visit_events(archive, &path, |event| {
             match event {
                 Event::Start(element) => match element.local_name().as_ref() {
+                    "sheetView" => {
+                        let flag = find_attribute(&element, "showZeros");
+                        markup.hides_zeros |= matches!(flag.as_deref(), Some("0" | "false"));
+                    }
+                    "col" if has_flag(&element, "hidden") => {
+                        let [first, last] = ["min", "max"].map(|name| {
+                            find_attribute(&element, name)
+                                .and_then(|text| text.parse().ok())
+                                .unwrap_or(0_usize)
+                        });
+                        (markup.hidden_columns)
+                            .extend(first.saturating_sub(1)..last.min(MAX_COLUMN_COUNT));
+                    }
                     "row" => {
                         row_number = (find_attribute(&element, "r")
                             .and_then(|text| text.parse().ok()))

@@ -9,7 +9,7 @@ const SCHEMA: Schema = Schema {
     optional: &["lot", "expires_on"],
 };
 /// The formats of the styles from 1 on.
-const FORMATS: [&str; 10] = [
+const FORMATS: [&str; 15] = [
     "00000",
     "0.00",
     "mmm-yy",
@@ -20,6 +20,11 @@ const FORMATS: [&str; 10] = [
     "0%",
     "#,##0",
     "0.0,,&quot; M&quot;",
+    "#,###",
+    "[=0]&quot;&quot;;General",
+    "#&quot; kg&quot;",
+    "_(* #,##0_);_(* (#,##0);_(* &quot;-&quot;_);_(@_)",
+    "[&lt;1000]0;0,&quot;k&quot;",
 ];
 /// 2038-07-01.
 const FIRST_OF_JULY: u32 = 50_587;
@@ -58,7 +63,7 @@ fn build_archive(columns: &[&str], rows: &str, suffix: &str, padding_mib: usize)
     );
     let styles = String::from_iter(
         [0].into_iter()
-            .chain(200..210)
+            .chain(200..200 + FORMATS.len())
             .map(|id| format!(r#"<xf numFmtId="{id}"/>"#)),
     );
     let mut bytes = Vec::new();
@@ -214,6 +219,13 @@ fn count_with_a_hidden_zero_or_a_date_cell_is_refused() {
         (format_number(6, 7), "7"),
         (format_number(0, 0), "0"),
         (format_number(6, 0), "row 2: counted looks empty"),
+        (format_number(11, 7), "7"),
+        (format_number(11, 0), "row 2: counted looks empty"),
+        (format_number(12, 0), "row 2: counted looks empty"),
+        (format_number(13, 0), "row 2: counted looks empty"),
+        (format_number(9, 0), "0"),
+        (format_number(14, 0), "0"),
+        (format_number(15, 7000), "row 2: counted has the format"),
         (format_number(9, 7000), "7000"),
         (format_number(7, 7000), "row 2: counted has the format"),
         (format_number(8, 7), "row 2: counted has the format"),
@@ -225,6 +237,37 @@ fn count_with_a_hidden_zero_or_a_date_cell_is_refused() {
     ] {
         let row = format!("<row>{}{cells}</row>", format_text("rice"));
         let bytes = build_archive(&["item", "counted", "counted_at"], &row, "", 0);
+        let text = match read_rows(&bytes, &schema, &FileOptions::default()) {
+            Ok(sheet) => sheet.rows[0].get_cell("counted").to_owned(),
+            Err(error) => error.to_string(),
+        };
+        assert!(text.starts_with(expected), "{text}");
+    }
+}
+
+#[test]
+fn count_that_the_worksheet_hides_is_refused() {
+    let schema = Schema {
+        required: &["item", "counted"],
+        optional: &[],
+    };
+    let without_zeros = r#"<sheetViews><sheetView showZeros="0"/></sheetViews>"#;
+    for (markup, counted, expected) in [
+        (without_zeros, 7, "7"),
+        (without_zeros, 0, "row 2: counted looks empty"),
+        (r#"<cols><col min="3" max="9" hidden="1"/></cols>"#, 7, "7"),
+        (
+            r#"<cols><col min="2" max="9" hidden="1"/></cols>"#,
+            7,
+            "the column counted is hidden",
+        ),
+    ] {
+        let row = format!(
+            "<row>{}{}</row>",
+            format_text("rice"),
+            format_number(0, counted)
+        );
+        let bytes = build_archive(&["item", "counted"], &row, markup, 0);
         let text = match read_rows(&bytes, &schema, &FileOptions::default()) {
             Ok(sheet) => sheet.rows[0].get_cell("counted").to_owned(),
             Err(error) => error.to_string(),
