@@ -35,6 +35,7 @@ each group's preview with its correction. [week4](week4.md) has the flag rates.
 | Counts kept wrong variances with a right sum, in 9 of 10,000 histories | The leader looked only at a row's last count, so a second recount hid that the first had cleared a flag. | It replays a row with two new counts, back to the count before them. | `a_second_recount_hides_no_wrong_variance` |
 | The same, after a reversal | A row with the cause `decision` was not replayed. | It gets a line that changes only variances. | `a_void_that_follows_a_recount_hides_no_wrong_variance` |
 | The same, after a restart of the leader | A new leader read only the flagged rows. | It also searches the last 4,096 entries for counts, and replays those rows once. | `a_new_leader_corrects_the_variances_of_recounted_rows` |
+| The same in 3 of 20,000 histories, on a row that stayed flagged | A line that changed neither the balance nor the flag was omitted. | It is written if an earlier count needs it. | `a_row_that_keeps_its_balance_and_its_flag_gets_its_variances` |
 
 - **Seed 3,005,008,649 is undecidable, and flagged.** A device saw an offer of 1, missed its return and the next dispatch of 2, and accepted 1. That is the short second trip, or
   a contradicting report of the first while the second is on the road. The row has `repeated_receipt`, which the model now requires. See [week5](week5.md).

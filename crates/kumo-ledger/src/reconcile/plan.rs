@@ -183,7 +183,10 @@ impl Plan {
             });
             self.count_ids.extend(counts.map(|origin| origin.id));
         }
-        if let Some((delta, needs_recount)) = choose_effect(row, estimate) {
+        // The earlier counts get their variances even if neither the balance nor the flag changes.
+        let variance_effect =
+            (is_confirmed && !earlier_parts.is_empty()).then_some((0, !has_ordered_entries(row)));
+        if let Some((delta, needs_recount)) = choose_effect(row, estimate).or(variance_effect) {
             let version = RowVersion::new(row, history.writer.periods.current());
             let encode = |delta| {
                 encode_line(

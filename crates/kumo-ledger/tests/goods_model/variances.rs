@@ -257,6 +257,13 @@ fn a_new_leader_corrects_the_variances_of_recounted_rows() {
 }
 
 #[test]
+fn a_row_that_keeps_its_balance_and_its_flag_gets_its_variances() {
+    for seed in [1_011_917, 1_012_139, 1_013_957] {
+        check_seeds(seed..seed + 1);
+    }
+}
+
+#[test]
 fn a_second_recount_hides_no_wrong_variance() {
     check_seeds(24_265..24_266);
 }
