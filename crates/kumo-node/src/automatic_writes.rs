@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 
 use kumo_replica::RequestError;
 use kumo_view::{ViewKind, Writer};
+use tokio::task::JoinHandle;
 
 use crate::restrictions::RestrictionRecord;
 use crate::{Node, NodeError, WriteOptions};
@@ -20,6 +21,7 @@ pub(crate) async fn save_automatic_writes(
     mut record: RestrictionRecord,
 ) {
     let (mut interval, mut last_run) = (MIN_INTERVAL, None::<(_, Instant)>);
+    let mut reversal_task = None;
     loop {
         tokio::time::sleep(interval).await;
         let Some(node) = get_node() else { return };
@@ -36,8 +38,14 @@ pub(crate) async fn save_automatic_writes(
         if writer.is_revoked || is_suspended {
             continue;
         }
-        if let Err(error) = crate::repeated_writes::reverse_repeated_writes(&node).await {
-            tracing::debug!("cannot reverse the retries that were applied twice: {error}");
+        // A reversal may wait for a hub, which must not delay the other writes.
+        if reversal_task.as_ref().is_none_or(JoinHandle::is_finished) {
+            let node = node.clone();
+            reversal_task = Some(tokio::spawn(async move {
+                if let Err(error) = crate::repeated_writes::reverse_repeated_writes(&node).await {
+                    tracing::debug!("cannot reverse the retries that were applied twice: {error}");
+                }
+            }));
         }
         let refused_operation = reader.take_refused_operation();
         if refused_operation.is_empty()

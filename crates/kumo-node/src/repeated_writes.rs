@@ -1,14 +1,12 @@
-//! Cancels the retries that this node saved after a loss, and that the views applied besides their first attempts.
+//! Cancels the retries that this member saved after a loss, and that the views applied besides their first attempts.
 
 use kumo_log::EntryId;
 use kumo_replica::{RepeatedWrite, Reply, Request};
-use kumo_view::{Reason, ViewError, ViewKind, ViewReader};
+use kumo_view::{ViewKind, ViewReader};
 
 use crate::automatic_writes::save_accepted_operations;
+use crate::searches::get_service;
 use crate::{Node, NodeError};
-
-/// The most reversals in one write.
-const MAX_REVERSAL_COUNT: usize = 256;
 
 /// Handles each repeated write whose attempts are both confirmed.
 pub(crate) async fn reverse_repeated_writes(node: &Node) -> Result<(), NodeError> {
@@ -17,49 +15,48 @@ pub(crate) async fn reverse_repeated_writes(node: &Node) -> Result<(), NodeError
         unreachable!("the reply to ListRepeatedWrites is a list of writes");
     };
     for write in writes {
-        let reader = node.read_view(ViewKind::Latest)?;
-        let plan = tokio::task::spawn_blocking(move || plan_reversals(&reader, write));
-        let reversals = match plan.await.map_err(|_| NodeError::Stopped)? {
-            Ok(Some(reversals)) => reversals,
-            // The node fetches the outcomes that a snapshot has skipped.
-            Ok(None) | Err(ViewError::Pruned(_)) => continue,
-            Err(error) => return Err(error.into()),
-        };
-        for operations in reversals.chunks(MAX_REVERSAL_COUNT) {
-            save_accepted_operations(node, operations).await?;
+        match reverse_write(node, write).await {
+            Ok(true) => drop(
+                node.send_request(Request::ForgetRepeatedWrite(write))
+                    .await?,
+            ),
+            Ok(false) => {}
+            Err(error) => tracing::debug!("cannot reverse {write:?}: {error}"),
         }
-        node.send_request(Request::ForgetRepeatedWrite(write))
-            .await?;
     }
     Ok(())
 }
 
-/// Returns `None` while an outcome may change. The later attempt in the order is reversed, so that two disks of one
-/// member, each with the record of one attempt, reverse the same one.
-fn plan_reversals(
-    reader: &ViewReader,
-    write: RepeatedWrite,
-) -> Result<Option<Vec<Vec<u8>>>, ViewError> {
-    let [own_receipts, other_receipts] = (write.attempts)
-        .map(|EntryId { log, index }| reader.get_receipts(log, index..index + write.entry_count));
-    let (own_receipts, other_receipts) = (own_receipts?, other_receipts?);
-    if (own_receipts.len() as u64) < write.entry_count
-        || !(own_receipts.iter().chain(&other_receipts)).all(|receipt| receipt.is_confirmed)
-    {
-        return Ok(None);
-    }
-    let mut reversals = Vec::new();
-    for (own, other) in own_receipts.into_iter().zip(other_receipts) {
-        let [first, repeat] = match own.position < other.position {
-            true => [own, other],
-            false => [other, own],
+/// Returns false while an outcome may change.
+async fn reverse_write(node: &Node, write: RepeatedWrite) -> Result<bool, NodeError> {
+    let mut index = 0;
+    loop {
+        let reader = node.read_view(ViewKind::Latest)?;
+        if has_unconfirmed_attempt(&reader, write, index) {
+            return Ok(false);
+        }
+        let service = reader.application().get_history_service();
+        let Some(query) =
+            service.and_then(|service| service.build_repeat_query(write.attempts, index))
+        else {
+            return Ok(true);
         };
-        if let Some(service) = reader.application().get_history_service()
-            && first.outcome.is_applied()
-            && repeat.outcome.reason() != Some(Reason::DUPLICATE)
-        {
-            reversals.extend(service.build_repeat_reversal(first.id, repeat.id, reader)?);
+        let answer = node.fetch_answer(&reader, query.into()).await?;
+        let page = node.scan_history(&reader, move |context| {
+            get_service(context.reader)?.build_repeat_reversals(&answer, context)
+        });
+        let page = page.await?;
+        save_accepted_operations(node, &page.operations).await?;
+        match page.next_index {
+            Some(next_index) if next_index > index => index = next_index,
+            _ => return Ok(true),
         }
     }
-    Ok(Some(reversals))
+}
+
+/// Whether the entry at `index` of either attempt is among the unconfirmed ones of `reader`.
+fn has_unconfirmed_attempt(reader: &ViewReader, write: RepeatedWrite, index: u64) -> bool {
+    (write.attempts.iter()).any(|EntryId { log, index: start }| {
+        (reader.chain().get_log_length(log)..reader.get_log_length(log)).contains(&(start + index))
+    })
 }

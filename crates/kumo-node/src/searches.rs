@@ -90,7 +90,11 @@ impl Node {
         .await
     }
 
-    async fn fetch_answer(&self, reader: &ViewReader, query: Bytes) -> Result<Vec<u8>, NodeError> {
+    pub(crate) async fn fetch_answer(
+        &self,
+        reader: &ViewReader,
+        query: Bytes,
+    ) -> Result<Vec<u8>, NodeError> {
         let end = reader.confirmed_length();
         let (request, local_query) = (encode_request(end, &query), query.clone());
         let search_local_index = move |context: SearchContext<'_>| {
@@ -262,7 +266,7 @@ async fn run_blocking<T: Send + 'static>(
         .0?)
 }
 
-fn get_service(reader: &ViewReader) -> Result<&dyn HistoryService, ViewError> {
+pub(crate) fn get_service(reader: &ViewReader) -> Result<&dyn HistoryService, ViewError> {
     let application = reader.application();
     (application.get_history_service()).ok_or_else(|| {
         ViewError::Load(format!(

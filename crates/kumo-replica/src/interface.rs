@@ -255,10 +255,8 @@ pub enum Request {
 /// A write of which a reload of idempotency keys has found another attempt, with the same key and body.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct RepeatedWrite {
-    /// The first entry of each attempt. The other attempt may have only the first of the operations.
+    /// The first entry of each attempt, in ascending order. Either may have only the first of the operations.
     pub attempts: [EntryId; 2],
-    /// The number of operations in the write.
-    pub entry_count: u64,
 }
 
 /// Identifies a write across retries.

@@ -67,12 +67,13 @@ pub use reader::{HistoryItem, Receipt, ViewKind, ViewReader};
 pub use receipt_index::ConfirmedOutcome;
 pub use reconciler::{ConfirmedHistory, HubClocks, Reconciler};
 pub use requests::{
-    Fingerprint, REQUEST_WINDOW_LENGTH, UNTAGGED_COUNT_OFFSET, WideTag, is_counted_request,
-    lookup as request_lookup,
+    Fingerprint, REQUEST_WINDOW_LENGTH, SupersededKey, UNTAGGED_COUNT_OFFSET, WideTag,
+    encode_late_use, is_counted_request, lookup as request_lookup,
 };
 pub use revocation::{ReportedOutcomes, Revocation};
 pub use search::{
-    HistorySearch, HistoryService, LocalAnswer, LocalIndexOwner, LocalIndexStep, SearchContext,
+    HistorySearch, HistoryService, LocalAnswer, LocalIndexOwner, LocalIndexStep, RepeatPage,
+    SearchContext,
 };
 pub use snapshot::{
     BuiltRows, CheckpointObserver, ConfirmedCapture, RowChunkBuilder, RowSink, RowSource,

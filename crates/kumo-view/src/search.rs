@@ -52,6 +52,15 @@ pub struct LocalAnswer {
     pub is_complete: bool,
 }
 
+/// The result of [`HistoryService::build_repeat_reversals`].
+#[derive(Default)]
+pub struct RepeatPage {
+    /// The operations that cancel the later attempt. A node of the retry's member saves them, with a precheck.
+    pub operations: Vec<Vec<u8>>,
+    /// The index in the write of the first operation that was not compared. `None` if the write has no further one.
+    pub next_index: Option<u64>,
+}
+
 /// The part of an application that reads history. No method affects outcomes, and each may block for seconds.
 pub trait HistoryService: Send + Sync {
     /// Answers `query` about the confirmed positions below `end`. Any member may have sent it.
@@ -98,15 +107,24 @@ pub trait HistoryService: Send + Sync {
         None
     }
 
-    /// Returns an operation that cancels the confirmed entry `repeat`, a retry of the applied entry `first` that the view
-    /// [did not recognize](crate::Context::may_be_duplicate). The node that saved the retry saves it, with a precheck.
-    fn build_repeat_reversal(
+    /// Returns the query for [`search_confirmed`](Self::search_confirmed) that compares two attempts of one write, which
+    /// the view [did not recognize](crate::Context::may_be_duplicate), from the operation at `start_index` on. `attempts`
+    /// are their first entries.
+    fn build_repeat_query(
         &self,
-        _first: kumo_log::EntryId,
-        _repeat: kumo_log::EntryId,
-        _reader: &ViewReader,
-    ) -> Result<Option<Vec<u8>>, ViewError> {
-        Ok(None)
+        _attempts: [kumo_log::EntryId; 2],
+        _start_index: u64,
+    ) -> Option<Vec<u8>> {
+        None
+    }
+
+    /// Reads the `answer` to that query.
+    fn build_repeat_reversals(
+        &self,
+        _answer: &[u8],
+        _context: SearchContext<'_>,
+    ) -> Result<RepeatPage, ViewError> {
+        Ok(RepeatPage::default())
     }
 
     /// Whether a write of `operations` needs [`check_write`](Self::check_write). It must not block.

@@ -5,11 +5,12 @@ use std::path::Path;
 
 use kumo_view::{
     HistoryService, LocalAnswer, LocalIndexOwner, LocalIndexStep, OrderedHistory, Reason,
-    SearchContext, ViewError, ViewReader,
+    RepeatPage, SearchContext, ViewError, ViewReader,
 };
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use super::repeats::RepeatSearch;
 use super::{
     CardSearch, PeriodSearch, UnmarkedSearch, WriterSearch, dated_counts, earlier_writes,
     forgotten_decisions, pruned_targets, stale_counts,
@@ -28,6 +29,7 @@ pub(super) enum Query {
     Targets(super::TargetSearch),
     /// The same as `ExtractV1`, but a hub of release 0.3.0 fails it.
     CurrentExtractV1(ExtractQuery),
+    Repeats(RepeatSearch),
 }
 
 pub(crate) fn encode_extract_query(query: ExtractQuery, needs_current_revision: bool) -> Vec<u8> {
@@ -56,6 +58,7 @@ impl HistoryService for LedgerHistory {
             Query::ExtractV1(query) | Query::CurrentExtractV1(query) => {
                 query.build_answer(end, context)?
             }
+            Query::Repeats(search) => encode_message(&search.search_confirmed(end, context)?),
             Query::Unmarked(search) => {
                 encode_message(&search.search_range(0..end, Default::default(), context)?)
             }
@@ -112,13 +115,23 @@ impl HistoryService for LedgerHistory {
         Some(result.map(|(bytes, is_complete)| LocalAnswer { bytes, is_complete }))
     }
 
-    fn build_repeat_reversal(
+    fn build_repeat_query(
         &self,
-        first: kumo_log::EntryId,
-        repeat: kumo_log::EntryId,
-        reader: &ViewReader,
-    ) -> Result<Option<Vec<u8>>, ViewError> {
-        super::repeats::build_reversal(first, repeat, reader)
+        attempts: [kumo_log::EntryId; 2],
+        start_index: u64,
+    ) -> Option<Vec<u8>> {
+        Some(encode_message(&Query::Repeats(RepeatSearch {
+            attempts,
+            start_index,
+        })))
+    }
+
+    fn build_repeat_reversals(
+        &self,
+        answer: &[u8],
+        context: SearchContext<'_>,
+    ) -> Result<RepeatPage, ViewError> {
+        super::repeats::build_page(answer, context)
     }
 
     fn needs_write_check(&self, operations: &[Vec<u8>], reader: &ViewReader) -> bool {

@@ -9,14 +9,32 @@ use crate::{
     rows::{LATE_USE_PREFIX, SEQUENCE_PREFIX},
 };
 
+/// A block has a sequence number's offset plus this if a write has superseded the key that starts at that number.
+const SUPERSEDED_OFFSET: u64 = BLOCK_LENGTH;
+/// It has the offset plus this if a late use of that key has counted an operation other than the first.
+const CONTINUED_OFFSET: u64 = 2 * BLOCK_LENGTH;
+
+#[derive(Clone, Copy)]
 pub(super) struct IssuedRequest {
     pub series: u64,
     pub sequence: u64,
     /// The checkpoint count at which the key was issued, if this is a **late use**: one outside the series' log.
     pub issue_count: Option<u64>,
+    /// The operation's index in its write. It is 0 unless this is a late use under request version 2.
+    pub index: u64,
 }
 
 impl IssuedRequest {
+    #[inline]
+    pub fn new(series: u64, sequence: u64) -> Self {
+        Self {
+            series,
+            sequence,
+            issue_count: None,
+            index: 0,
+        }
+    }
+
     #[inline]
     pub fn declare_key(&self, member: &PublicKey, keys: &mut KeyList) {
         keys.push_with(|key| {
@@ -28,10 +46,64 @@ impl IssuedRequest {
 
     #[inline]
     pub fn is_in_block(&self, block: Option<&[u8]>) -> bool {
+        self.has_offset(block, 0)
+    }
+
+    #[inline]
+    fn has_offset(&self, block: Option<&[u8]>, offset: u64) -> bool {
         block.is_some_and(|mut block| {
             read_integer(&mut block);
-            ranges::contains_value(block, self.sequence % BLOCK_LENGTH)
+            ranges::contains_value(block, self.sequence % BLOCK_LENGTH + offset)
         })
+    }
+
+    /// Returns the request of the write's first operation, and the slot of its block.
+    #[cold]
+    fn resolve_first_operation(
+        &self,
+        member: &PublicKey,
+        rows: &mut impl Transaction,
+    ) -> (Self, Slot) {
+        let first = Self::new(self.series, self.sequence.saturating_sub(self.index));
+        let mut keys = KeyList::default();
+        first.declare_key(member, &mut keys);
+        let slot = rows.resolve_key(keys.iter().next().unwrap_or_default());
+        (first, slot)
+    }
+
+    /// Classifies a write that supersedes the one which starts with this request.
+    #[cold]
+    pub fn classify_superseding_attempt(
+        &self,
+        context: &Context<'_>,
+        request_version: u32,
+        rows: &mut impl Transaction,
+    ) -> Attempt {
+        let (_, slot) = self.resolve_first_operation(&context.writer.key, rows);
+        let block = rows.get(slot);
+        if self.has_offset(block, SUPERSEDED_OFFSET) {
+            Attempt::First
+        } else if self.is_in_block(block) || self.has_offset(block, CONTINUED_OFFSET) {
+            Attempt::Conflicting
+        } else {
+            self.classify_attempt(context, request_version, rows, slot)
+        }
+    }
+
+    /// Records that a write which supersedes the one that starts with this request has counted, unless that one was first.
+    #[cold]
+    pub fn record_superseding_use(
+        &self,
+        context: &Context<'_>,
+        request_version: u32,
+        rows: &mut impl Transaction,
+        value: &mut Vec<u8>,
+    ) {
+        if self.classify_superseding_attempt(context, request_version, rows) != Attempt::Conflicting
+        {
+            let (_, slot) = self.resolve_first_operation(&context.writer.key, rows);
+            self.insert_offset(context, rows, (slot, SUPERSEDED_OFFSET), value);
+        }
     }
 
     /// The row with the last period of a late use of this series, or under request version 1 of any.
@@ -58,6 +130,13 @@ impl IssuedRequest {
     ) -> Attempt {
         if self.is_in_block(rows.get(slot)) {
             return Attempt::Duplicate;
+        }
+        let (first, first_slot) = match self.index {
+            0 => (*self, slot),
+            _ => self.resolve_first_operation(&context.writer.key, rows),
+        };
+        if first.has_offset(rows.get(first_slot), SUPERSEDED_OFFSET) {
+            return Attempt::Conflicting;
         }
         // No other attempt is ordered before this period.
         let periods = &context.writer.periods;
@@ -86,15 +165,31 @@ impl IssuedRequest {
         slot: Slot,
         value: &mut Vec<u8>,
     ) {
-        write_varint(value, context.writer.periods.index());
         if self.issue_count.is_some() {
+            write_varint(value, context.writer.periods.index());
             let slot = self.resolve_late_use(context, request_version, rows);
             rows.put(slot, value);
         }
+        if self.index > 0 {
+            let (first, slot) = self.resolve_first_operation(&context.writer.key, rows);
+            first.insert_offset(context, rows, (slot, CONTINUED_OFFSET), value);
+        }
+        self.insert_offset(context, rows, (slot, 0), value);
+    }
 
+    #[inline]
+    fn insert_offset(
+        &self,
+        context: &Context<'_>,
+        rows: &mut impl Transaction,
+        (slot, offset): (Slot, u64),
+        value: &mut Vec<u8>,
+    ) {
+        value.clear();
+        write_varint(value, context.writer.periods.index());
         let mut block = rows.get(slot).unwrap_or_default();
         read_integer(&mut block);
-        ranges::insert_value(block, self.sequence % BLOCK_LENGTH, value);
+        ranges::insert_value(block, self.sequence % BLOCK_LENGTH + offset, value);
         rows.put(slot, value);
     }
 }

@@ -40,11 +40,7 @@ pub fn is_sequence_used(
     series: u64,
     sequence: u64,
 ) -> Result<bool, ViewError> {
-    let request = IssuedRequest {
-        series,
-        sequence,
-        issue_count: None,
-    };
+    let request = IssuedRequest::new(series, sequence);
     let mut keys = KeyList::default();
     request.declare_key(member, &mut keys);
     let block = rows.get(keys.iter().next().unwrap_or_default())?;

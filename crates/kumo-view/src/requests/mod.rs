@@ -3,12 +3,14 @@
 mod issued;
 pub mod lookup;
 mod ranges;
+mod superseding;
 mod tagged;
 mod waived;
 mod wide;
 
 use kumo_log::{LogId, PublicKey, Request, codec};
 
+pub use self::superseding::{SupersededKey, encode_late_use};
 pub use self::tagged::{REQUEST_WINDOW_LENGTH, UNTAGGED_COUNT_OFFSET};
 pub use self::wide::WideTag;
 use self::{issued::IssuedRequest, tagged::TaggedRequest, waived::WaivedRequest};
@@ -48,7 +50,7 @@ impl Fingerprint {
     ) -> Option<(Self, u64)> {
         let (request, index) = match request {
             Request::LongTag { index, .. } if let Some(wide) = WideTag::from_request(request) => {
-                return Some((Self::from_key(wide), index));
+                return Some((Self::from_key(wide), superseding::decode_index(index)));
             }
             Request::ShortTag { tag, .. } => {
                 let hash = application.hash_client_fields(operation).unwrap_or(0);
@@ -73,7 +75,7 @@ pub(crate) enum Attempt {
     Duplicate,
     /// The view has no earlier attempt, but may have deleted the record of one.
     Undecidable,
-    /// An earlier request probably has this one's key, but is not known to have its body.
+    /// An earlier request probably has this one's key, but is not known to have its body. A superseding key counts as the original one.
     Conflicting,
     /// A placeholder, or the first late copy of its operation.
     Waived,
@@ -121,6 +123,7 @@ pub(crate) fn get_seen_checkpoint_count(context: &Context<'_>, request: Option<R
 pub(crate) struct RequestCheck {
     kind: Kind,
     request_version: u32,
+    superseded_key: Option<SupersededKey>,
     /// An issued request uses only the last.
     slots: [Slot; 2],
 }
@@ -141,20 +144,25 @@ impl Kind {
         hash_operation: impl FnOnce() -> u64,
     ) -> Self {
         match request {
-            Request::Issued { sequence } => Self::Issued(IssuedRequest {
-                series: log.to_series(),
-                sequence,
-                issue_count: None,
-            }),
+            Request::Issued { sequence } => {
+                Self::Issued(IssuedRequest::new(log.to_series(), sequence))
+            }
             Request::IssuedEarlier {
                 series,
                 sequence,
                 checkpoint_count,
-            } => Self::Issued(IssuedRequest {
-                series,
-                sequence,
-                issue_count: Some(checkpoint_count),
-            }),
+            } => {
+                let (issue_count, index) = match has_wide_tags {
+                    true => superseding::decode_late_use(checkpoint_count),
+                    false => (checkpoint_count, 0),
+                };
+                Self::Issued(IssuedRequest {
+                    series,
+                    sequence,
+                    issue_count: Some(issue_count),
+                    index,
+                })
+            }
             Request::Duplicate => Self::Duplicate,
             Request::Placeholder => Self::Waived(WaivedRequest {
                 series: log.to_series(),
@@ -178,7 +186,11 @@ impl Kind {
                 index,
             } => Self::Tagged(
                 match WideTag::from_request(request).filter(|_| has_wide_tags) {
-                    Some(wide) => TaggedRequest::from_wide_tag(wide, index, observed_count),
+                    Some(wide) => TaggedRequest::from_wide_tag(
+                        wide,
+                        superseding::decode_index(index),
+                        observed_count,
+                    ),
                     None => TaggedRequest::from_long_tag(tag, index, observed_count),
                 },
             ),
@@ -231,6 +243,7 @@ impl RequestCheck {
         Some(Self {
             kind,
             request_version,
+            superseded_key: SupersededKey::from_request(request),
             slots: [2, 1].map(|offset| Slot(declared_count.wrapping_sub(offset))),
         })
     }
@@ -265,6 +278,7 @@ impl RequestCheck {
         Self {
             kind: Kind::Tagged(request),
             request_version: 1,
+            superseded_key: None,
             slots: std::array::from_fn(|_| rows.resolve_key(keys.next().unwrap_or_default())),
         }
     }
@@ -277,7 +291,16 @@ impl RequestCheck {
             }
             Kind::Waived(request) => request.classify_attempt(rows, self.slots[1]),
             Kind::Tagged(request) => {
-                request.classify_attempt(&context.writer.key, rows, self.slots)
+                let attempt = request.classify_attempt(&context.writer.key, rows, self.slots);
+                match (attempt, self.superseded_key) {
+                    (Attempt::First | Attempt::Undecidable, Some(key)) => match (key.to_original())
+                        .classify_superseding_attempt(context, self.request_version, rows)
+                    {
+                        Attempt::First => attempt,
+                        other => other,
+                    },
+                    _ => attempt,
+                }
             }
             Kind::Duplicate => Attempt::Duplicate,
         }
@@ -302,7 +325,17 @@ impl RequestCheck {
             Kind::Issued(request) => {
                 request.record_use(context, self.request_version, rows, self.slots[1], buffer)
             }
-            Kind::Tagged(request) => request.record_attempt(is_counted, rows, self.slots, buffer),
+            Kind::Tagged(request) => {
+                request.record_attempt(is_counted, rows, self.slots, buffer);
+                if let Some(key) = self.superseded_key.filter(|_| is_counted) {
+                    (key.to_original()).record_superseding_use(
+                        context,
+                        self.request_version,
+                        rows,
+                        buffer,
+                    );
+                }
+            }
         }
     }
 }

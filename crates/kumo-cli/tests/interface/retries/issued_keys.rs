@@ -150,3 +150,53 @@ fn a_wiped_device_does_not_supersede_a_write_that_only_an_unreachable_peer_has()
     wait_until("the hub has the write", || count_attempts(&hub) == 1);
     assert_rice(&hub, 40);
 }
+
+#[test]
+fn a_merge_lists_the_later_of_a_write_and_its_superseding_write_as_a_conflict() {
+    let (mut hub, mut device) = start_pair("6", &[]);
+    let mut peer = hub.start_member("peer", &["writer"]);
+    device.wait_for_same_view(&hub);
+    assert!(hub.terminate() && peer.terminate());
+    peer.start(&["--peer", &device.listen_address]);
+    let post_lines = |device: &TestNode, path: &str, key: &str, lines: &[Value]| {
+        let request = device.build_request(Method::POST, path);
+        let request = request.header("content-type", "application/x-ndjson");
+        let body = crate::support::format_lines(lines);
+        send_request(request.header("idempotency-key", key).body(body)).expect_ok()
+    };
+    // The original's sequence numbers are in two rows.
+    let build_lines = |item, quantity| vec![build_receive("north", item, quantity); 1100];
+    let [(original_first, first_key), (original_last, last_key)] = ["rice", "salt"].map(|item| {
+        let lines = build_lines(item, 1);
+        let key = post_lines(&device, "/v1/idempotency-keys", "unused", &lines)["key"].take();
+        (lines, key.as_str().unwrap().to_owned())
+    });
+    for (item, key) in [("rice", &first_key), ("salt", &last_key)] {
+        let key = format!("{key};supersede");
+        post_lines(&device, "/v1/operations", &key, &build_lines(item, 2)[..3]);
+    }
+    device.wait_for_same_view(&peer);
+    assert!(peer.terminate() && device.terminate());
+    std::fs::remove_dir_all(device.data_directory().join("data")).unwrap();
+    hub.start(&[]);
+    device.start(&["--peer", &hub.listen_address]);
+    device.wait_until_ready();
+    wait_until_loss_ends(&device);
+
+    post_lines(&device, "/v1/operations", &first_key, &original_first);
+    device.wait_for_same_view(&hub);
+    device.disconnect();
+    post_lines(&device, "/v1/operations", &last_key, &original_last);
+    peer.start(&["--peer", &hub.listen_address]);
+    wait_until("the hub has the superseding writes", || {
+        hub.get_quantities("?view=confirmed")["north/salt/"] == 6
+    });
+    device.reconnect(&hub);
+    device.wait_for_same_view(&hub);
+    assert_eq!(
+        hub.get_quantities(""),
+        json!({"north/rice/": 1100, "north/salt/": 6})
+    );
+    let conflicts = hub.get_items("/v1/conflicts?limit=10000");
+    assert_eq!(conflicts.as_array().unwrap().len(), 3 + 1100);
+}

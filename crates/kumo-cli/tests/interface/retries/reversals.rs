@@ -67,3 +67,78 @@ fn a_retry_that_no_view_recognizes_is_reversed_after_the_reload_of_keys() {
     assert_eq!(count_reversals(&hub, first_position), 3);
     assert_eq!(hub.get_items("/v1/conflicts"), json!([]));
 }
+
+/// Makes the views forget the keys of `device`, and wipes it while it reaches only the returned relay.
+fn wipe_behind_relay(hub: &mut TestNode, device: &mut TestNode) -> TestNode {
+    for index in 0..600 {
+        let operation = json!({"type": "kv.put", "key": "key", "value": index});
+        post_with_key(device, &format!("later-{index}"), &operation).expect_ok();
+    }
+    device.wait_for_same_view(hub);
+    assert!(device.terminate());
+    hub.write_until_snapshot();
+    let relay = hub.start_member("relay", &["writer"]);
+    assert!(hub.terminate());
+    std::fs::remove_dir_all(device.data_directory().join("data")).unwrap();
+    device.start(&["--peer", &relay.listen_address]);
+    device.wait_until_ready();
+    relay
+}
+
+#[test]
+fn a_retry_is_reversed_after_a_second_wipe_unless_a_clerk_may_have_cancelled_it() {
+    let (mut hub, mut device) = start_pair("6", &[]);
+    let items = ["plain", "amended", "reversed", "cancelled"];
+    let post_item = |device: &TestNode, item: &str| {
+        post_with_key(device, item, &build_receive("north", item, 10)).expect_ok()["id"].take()
+    };
+    let post_lines = |device: &TestNode| {
+        let lines = crate::support::format_lines(&vec![build_receive("north", "lines", 1); 300]);
+        let request = device.build_request(Method::POST, "/v1/operations");
+        let request = request.header("content-type", "application/x-ndjson");
+        send_request(request.header("idempotency-key", "lines").body(lines)).expect_ok();
+    };
+    let [_, amended, reversed, cancelled] = items.map(|item| post_item(&device, item));
+    post_lines(&device);
+    device.write(json!({"type": "entry.amend", "id": amended, "item": "amended", "quantity": 12}));
+    device.write(json!({"type": "entry.reverse", "id": reversed}));
+    device.write(build_receive("north", "reversed", 1));
+    device.write_confirmed(&[build_receive("north", "conflict", 5)]);
+    device.wait_for_same_view(&hub);
+    device.disconnect();
+    let issue = crate::support::build_issue("north", "conflict", 5);
+    let conflict = post_with_key(&device, "conflict", &issue).expect_ok()["id"].take();
+    hub.write_confirmed(&[issue.clone()]);
+    device.reconnect(&hub);
+    device.wait_for_same_view(&hub);
+    hub.write_confirmed(&[build_receive("north", "conflict", 20)]);
+    let relay = wipe_behind_relay(&mut hub, &mut device);
+
+    for item in items {
+        post_item(&device, item);
+    }
+    post_lines(&device);
+    post_with_key(&device, "conflict", &issue).expect_ok();
+    device.wait_for_same_view(&relay);
+    assert!(device.terminate());
+    hub.start(&[]);
+    relay.wait_for_same_view(&hub);
+    wait_until("the retries are confirmed", || {
+        hub.get_quantities("?view=confirmed")["north/conflict/"] == 15
+    });
+    hub.write_confirmed(&[
+        json!({"type": "entry.reverse", "id": cancelled}),
+        json!({"type": "conflict.correct", "id": conflict}),
+    ]);
+    // The device then has neither attempt.
+    hub.write_until_snapshot();
+    std::fs::remove_dir_all(device.data_directory().join("data")).unwrap();
+    device.start(&["--peer", &hub.listen_address]);
+    let expected = json!({
+        "north/plain/": 10, "north/amended/": 12, "north/reversed/": 1, "north/cancelled/": 10,
+        "north/lines/": 300, "north/conflict/": 15,
+    });
+    wait_until("each write counts once", || {
+        hub.get_quantities("?view=confirmed") == expected
+    });
+}

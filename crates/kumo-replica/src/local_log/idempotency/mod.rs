@@ -17,7 +17,8 @@ use kumo_order::TailSnapshot;
 use kumo_store::RecordChange;
 use kumo_sync::replication::LogRange;
 use kumo_view::{
-    RequestPart, UNTAGGED_COUNT_OFFSET, ViewError, WideTag, WriteGuard, request_lookup,
+    RequestPart, SupersededKey, UNTAGGED_COUNT_OFFSET, ViewError, WideTag, WriteGuard,
+    encode_late_use, request_lookup,
 };
 
 pub(super) use self::{earlier_attempts::has_earlier_attempt, issued_key::IssuedKey};
@@ -40,6 +41,7 @@ pub(super) enum RequestEncoder {
 pub(super) struct ClientKey {
     /// Replaces the narrow tag, if the rules have wide ones.
     wide_tag: Option<WideTag>,
+    superseded_key: Option<SupersededKey>,
     /// Covers the member, the key and the body.
     request_hash: Hash,
     /// Whether the application hashes the first operation.
@@ -112,11 +114,15 @@ impl RequestEncoder {
             Self::IssuedEarlier(key) => Request::IssuedEarlier {
                 series: key.series,
                 sequence: key.sequences.start + index,
-                checkpoint_count: key.checkpoint_count,
+                checkpoint_count: match has_wide_tags(guard) {
+                    true => encode_late_use(key.checkpoint_count, index),
+                    false => key.checkpoint_count,
+                },
             },
             Self::Client(key) => {
                 if let Some(wide) = key.wide_tag {
                     let observed_count = guard.count_requests()? - key.unknown_count;
+                    let index = (key.superseded_key).map_or(index, |key| key.encode_index(index));
                     let request = wide.to_request(index, observed_count, key.has_unknown_logs);
                     return Ok((operation.into(), Some(request)));
                 }
@@ -160,7 +166,7 @@ impl ClientKey {
         let (application, writer) = (guard.application(), guard.writer());
         let request_hash = hash_request(&writer.key, idempotency);
         // Rules that attach requests have an exact record of the first attempt, whose tag is narrow.
-        let is_wide = application.get_request_version(writer.rules_version) > 1
+        let is_wide = has_wide_tags(guard)
             && guard
                 .attach_request(&operations[0], build_part(&request_hash, 0))?
                 .is_none();
@@ -169,6 +175,7 @@ impl ClientKey {
             wide_tag: is_wide.then(|| {
                 WideTag::from_hashes(&hash_key(&writer.key, &idempotency.key), &request_hash)
             }),
+            superseded_key: decode_superseded_key(&idempotency.key),
             request_hash,
             is_short: application.hash_client_fields(&operations[0]).is_some(),
             unknown_count: (guard.count_requests()?)
@@ -182,8 +189,21 @@ fn hash_request(member: &PublicKey, Idempotency { key, body }: Idempotency) -> H
     Hash::compute("kumo request 1", &[&member.0, &key.0, &body.0])
 }
 
+fn has_wide_tags(guard: &WriteGuard<'_>) -> bool {
+    (guard.application()).get_request_version(guard.writer().rules_version) > 1
+}
+
+fn decode_superseded_key(key: &Hash) -> Option<SupersededKey> {
+    IssuedKey::decode_superseded(key).map(|key| SupersededKey::new(key.series, key.sequences.start))
+}
+
+/// The result starts with the [`WideTag::key_hash`] of `key`.
 fn hash_key(member: &PublicKey, key: &Hash) -> Hash {
-    Hash::compute("kumo request key 1", &[&member.0, &key.0])
+    let mut hash = Hash::compute("kumo request key 1", &[&member.0, &key.0]);
+    if let Some(superseded) = decode_superseded_key(key) {
+        hash.0[..8].copy_from_slice(&superseded.to_key_hash().to_le_bytes());
+    }
+    hash
 }
 
 fn build_part(request_hash: &Hash, index: u64) -> RequestPart {

@@ -19,6 +19,8 @@ const IDEMPOTENCY_LIFETIME_MS: i64 = 8 * 24 * 3600 * 1000;
 /// The number of idempotency keys that are kept whatever their age.
 pub(super) const MIN_RECORD_COUNT: usize = 50_000;
 const IDEMPOTENCY_SWEEP_INTERVAL: Duration = Duration::from_secs(3600);
+/// The bytes of a fingerprint's hash in the key of a reloaded record.
+const RELOADED_HASH_BYTES: usize = 16;
 /// The most changes in one write to storage.
 pub(super) const MAX_CHANGES_PER_WRITE: usize = 16_384;
 
@@ -226,19 +228,37 @@ pub(crate) fn find_write(storage: &ChainStorage, key: Hash) -> Option<Reply> {
     })
 }
 
-/// The key, the first entry and the entry count of each write that this disk has saved under a client's key.
+/// The key and the first entry of each write that this disk has saved under a client's key.
 pub(super) fn iter_client_writes(
     storage: &Storage,
-) -> impl Iterator<Item = (Idempotency, EntryId, u64)> {
+) -> impl Iterator<Item = (Idempotency, EntryId)> {
     let records = RecordKind::Idempotency.read_all::<IdempotencyRecord>(storage);
     records.into_iter().filter_map(|(key, record)| {
         let (key, body) = (Hash(key[1..].try_into().ok()?), record.body);
-        (!Idempotency::is_issued_key(&key)).then_some((
-            Idempotency { key, body },
-            record.first,
-            record.entry_count,
-        ))
+        (!Idempotency::is_issued_key(&key)).then_some((Idempotency { key, body }, record.first))
     })
+}
+
+/// The first entries of each two reloaded attempts with one wide tag.
+pub(super) fn list_reloaded_pairs(storage: &Storage) -> Vec<[EntryId; 2]> {
+    let mut records = RecordKind::Idempotency.read_all::<IdempotencyRecord>(storage);
+    let prefix_length = 1 + RELOADED_HASH_BYTES;
+    // A narrow tag has no body.
+    records.retain(|(key, record)| {
+        record.body != Hash::default()
+            && key.get(prefix_length..) == Some(&codec::encode(&record.first)[..])
+    });
+    let mut pairs = Vec::new();
+    for uses in records.chunk_by(|left, right| left.0[..prefix_length] == right.0[..prefix_length])
+    {
+        for (index, (_, record)) in uses.iter().enumerate() {
+            let attempts = uses[..index]
+                .iter()
+                .filter(|(_, other)| other.body == record.body);
+            pairs.extend(attempts.map(|(_, other)| [other.first, record.first]));
+        }
+    }
+    pairs
 }
 
 /// The first entry of each reloaded attempt with `fingerprint`.
@@ -263,7 +283,7 @@ fn hash_fingerprint(fingerprint: Fingerprint) -> Hash {
 }
 
 fn build_reloaded_prefix(fingerprint: Fingerprint) -> Vec<u8> {
-    RecordKind::Idempotency.build_key(&hash_fingerprint(fingerprint).0[..16])
+    RecordKind::Idempotency.build_key(&hash_fingerprint(fingerprint).0[..RELOADED_HASH_BYTES])
 }
 
 /// The number of this member's tagged requests that this disk has, or has had, a record of.

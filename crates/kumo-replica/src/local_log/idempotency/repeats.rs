@@ -12,25 +12,27 @@ use crate::{
     context::{records::RecordKind, storage::ChainStorage},
 };
 
-/// Records each write of this disk that has the wide tag of another, reloaded attempt. A narrow tag proves no retry.
+/// Records each two attempts with one wide tag, of which at least one is reloaded. A narrow tag proves no retry.
 pub(super) fn record_repeated_writes(
     storage: &mut ChainStorage,
     member: PublicKey,
 ) -> Result<(), StoreError> {
-    let mut changes = Vec::new();
-    for (idempotency, first, entry_count) in records::iter_client_writes(storage) {
+    let mut pairs = records::list_reloaded_pairs(storage);
+    // The reload lacks the writes that the node has saved during it.
+    for (idempotency, first) in records::iter_client_writes(storage) {
         let key_hash = hash_key(&member, &idempotency.key);
         let wide = WideTag::from_hashes(&key_hash, &hash_request(&member, idempotency));
         for (other, has_body) in records::list_reloaded_uses(storage, wide) {
-            let write = RepeatedWrite {
-                attempts: [first, other],
-                entry_count,
-            };
             if has_body && other != first {
-                changes.push(RecordChange::put(&build_key(write), codec::encode(&write)));
+                pairs.push([first, other]);
             }
         }
     }
+    let changes = Vec::from_iter(pairs.into_iter().map(|mut attempts| {
+        attempts.sort();
+        let write = RepeatedWrite { attempts };
+        RecordChange::put(&build_key(write), codec::encode(&write))
+    }));
     (changes.chunks(records::MAX_CHANGES_PER_WRITE))
         .try_for_each(|changes| storage.change_records(changes.to_vec()))
 }
