@@ -31,7 +31,7 @@ pub struct ExportQuery {
 pub struct ImportSummary {
     /// The number of records that were verified, including those that the node already had.
     record_count: u64,
-    /// Present if the bundle's new writes were imported, but some of its old history was not stored.
+    /// Present if some of the bundle's old history was not stored, or writes that follow one which its exporter has lost.
     #[serde(skip_serializing_if = "Option::is_none")]
     warning: Option<String>,
 }
@@ -84,9 +84,10 @@ pub async fn import_bundle(
     // A client that is still sending would not see the response.
     let _ = tokio::io::copy_buf(&mut reader, &mut tokio::io::sink()).await;
     let (record_count, warning) = match result {
-        Err(error @ kumo_node::BundleError::HistorySkipped { record_count, .. }) => {
-            (record_count, Some(error.to_string()))
-        }
+        Err(
+            error @ (kumo_node::BundleError::HistorySkipped { record_count, .. }
+            | kumo_node::BundleError::EntriesSkipped { record_count, .. }),
+        ) => (record_count, Some(error.to_string())),
         result => (result?, None),
     };
     Ok(Json(ImportSummary {

@@ -44,6 +44,7 @@ impl From<NodeError> for ApiError {
             NodeError::Receipt(error) => error.into(),
             NodeError::View(error) => error.into(),
             NodeError::UnmergedWrites => Self::catching_up(error),
+            NodeError::HistoryMissing => Self::catching_up(error),
             NodeError::HubBusy => Self::new(StatusCode::SERVICE_UNAVAILABLE, "hub_busy", error),
             NodeError::UnknownEntry(_) => Self::not_found(error),
             NodeError::Stopped => Self::new(StatusCode::SERVICE_UNAVAILABLE, "stopping", error),

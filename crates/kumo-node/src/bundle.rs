@@ -57,6 +57,17 @@ pub enum BundleError {
         /// Names the history that was not stored.
         cause: RequestError,
     },
+    /// The import is complete, apart from entries that follow one which the exporter has lost.
+    #[error(
+        "some of the bundle's writes were not imported, because they follow a write that its exporter has lost; keep that node, and follow its `kumo status`{}",
+        history_cause.as_ref().map_or(String::new(), |cause| format!(". Also, {cause}"))
+    )]
+    EntriesSkipped {
+        /// The number of records in the bundle.
+        record_count: u64,
+        /// The `cause` of [`Self::HistorySkipped`], if that applies too.
+        history_cause: Option<RequestError>,
+    },
     /// Reading or writing failed.
     #[error("bundle transfer failed: {0}")]
     Io(io::Error),
@@ -154,10 +165,19 @@ impl Node {
         self.send_request(Request::BeginImport).await?;
         let mut deferred_batches = RecordStack::new(self.data_path());
         let (mut bundle_checkpoint_count, mut backfills) = (0, RecordStack::new(self.data_path()));
-        while let Some(record) = bundle.read_any_record().await? {
-            if let Some(checkpoint_count) = decode_length_record(&record) {
+        let mut has_skipped_entries = false;
+        loop {
+            let is_second_record = bundle.record_count == 1;
+            let record = bundle.read_any_record().await;
+            let stated_count =
+                (record.as_ref().ok()).and_then(|record| decode_length_record(record.as_ref()?));
+            // A file of an earlier release may have any length, so no other bundle is known to have its rest.
+            if let Some(checkpoint_count) = stated_count.or(is_second_record.then_some(u64::MAX)) {
                 self.send_request(Request::StateImportLength { checkpoint_count })
                     .await?;
+            }
+            let Some(record) = record? else { break };
+            if stated_count.is_some() {
                 continue;
             }
             let record = Bytes::from(record);
@@ -174,8 +194,10 @@ impl Node {
             };
             if must_defer {
                 deferred_batches.push_record(&record).await?;
+                continue;
             }
-            if must_defer || is_lost_by_exporter(&result, bundle_checkpoint_count > 0) {
+            if is_lost_by_exporter(&result, bundle_checkpoint_count > 0) {
+                has_skipped_entries = true;
                 continue;
             }
             let Reply::Imported {
@@ -210,11 +232,18 @@ impl Node {
         let mut deferred_batches = deferred_batches.reverse_records().await?;
         while let Some(record) = deferred_batches.pop_record().await? {
             let result = self.import_record(&record).await;
-            if !is_lost_by_exporter(&result, bundle_checkpoint_count > 0) {
-                result?;
+            match is_lost_by_exporter(&result, bundle_checkpoint_count > 0) {
+                true => has_skipped_entries = true,
+                false => drop(result?),
             }
         }
         let record_count = result?;
+        if has_skipped_entries {
+            return Err(BundleError::EntriesSkipped {
+                record_count,
+                history_cause: skip_cause,
+            });
+        }
         match skip_cause {
             Some(cause) => Err(BundleError::HistorySkipped {
                 record_count,

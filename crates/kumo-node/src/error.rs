@@ -34,9 +34,14 @@ pub enum NodeError {
     UnknownEntry(EntryId),
     /// A search needs a hub, which is reachable but has not answered.
     #[error(
-        "this node has pruned that history, and its hub is too busy or too far behind to search it; retry later"
+        "this node has pruned that history, and its hub is too busy, too far behind or lacks it too; retry later"
     )]
     HubBusy,
+    /// This hub lacks history that a search needs, and no other hub has answered that search.
+    #[error(
+        "this hub lacks that history, and no other hub has searched it; read `kumo status`, and retry once a hub that has it is linked"
+    )]
+    HistoryMissing,
     /// The node has stopped.
     #[error("the node is stopping")]
     Stopped,

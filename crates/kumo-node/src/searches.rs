@@ -134,6 +134,15 @@ impl Node {
                 // An answer that exceeds the limit is unusable.
                 answer.await.or(local_answer)
             }
+            None if is_hub_reachable
+                && reader
+                    .chain()
+                    .confirmers()
+                    .keys
+                    .contains(&self.public_key()) =>
+            {
+                Err(NodeError::HistoryMissing)
+            }
             None if is_hub_reachable => Err(NodeError::HubBusy),
             None => local_answer,
         }

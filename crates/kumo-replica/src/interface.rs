@@ -226,7 +226,7 @@ pub enum Request {
     /// Reports how far the bundle of the last [`Request::BeginImport`] reaches. If its import fails, no shorter bundle
     /// replaces it. Answered once durable.
     StateImportLength {
-        /// The number of checkpoints that its exporter had.
+        /// The number of checkpoints that its exporter had, or `u64::MAX` if the bundle does not state it.
         checkpoint_count: u64,
     },
     /// Verifies and stores one record of a bundle. Answered with [`Reply::Imported`] once durable.
@@ -548,7 +548,7 @@ pub enum RequestError {
     HubLostData(String),
     /// The disk cannot be trusted, because it has only part of a bundle.
     #[error(
-        "a bundle is only partly imported; import the whole bundle, or shut this node down and start it to do without the rest"
+        "a bundle is only partly imported; import the whole bundle, or shut this node down and start it to do without the rest. A file of release 0.3.0 or earlier states no length, so after its failure, import the whole bundle and then restart the node too"
     )]
     ImportUnfinished,
     /// The disk cannot be trusted, because this linked member has only part of a bundle.

@@ -417,6 +417,59 @@ fn a_restored_hub_of_three_serves_reads_only_from_a_bundle_that_reaches_its_chai
     founder.run_json(&["bundle", "import", &path]);
     founder.wait_until_ready();
     assert_eq!(founder.get_quantities(""), expected_quantities);
+
+    assert!(founder.terminate());
+    founder.start(&[]);
+    founder.wait_until_ready();
+    assert_eq!(founder.get_quantities(""), expected_quantities);
+}
+
+#[test]
+fn no_bundle_finishes_the_import_of_a_truncated_file_that_states_no_length() {
+    let (mut hub, [path, old_path, truncated_path]) = start_wiped_hub_with_bundles();
+    // An earlier release wrote no length record, which this copy omits too.
+    let (backup, mut content) = (fs::read(&path).unwrap(), Vec::new());
+    let copy = kumo_node::Node::copy_bundle_checkpoints(&backup[..], &mut content);
+    tokio::runtime::Runtime::new()
+        .unwrap()
+        .block_on(copy)
+        .unwrap();
+    fs::write(&path, &content).unwrap();
+    fs::write(&truncated_path, &content[..content.len() - 20]).unwrap();
+    hub.assert_command_fails(&["bundle", "import", &truncated_path], b"", "truncated");
+    hub.run_json(&["bundle", "import", &old_path]);
+    hub.assert_command_fails(&ACCEPT_LOSS, b"", "import_unfinished");
+    hub.run_json(&["bundle", "import", &path]);
+    assert!(hub.terminate());
+    hub.start(&[]);
+    hub.run_json(&ACCEPT_LOSS);
+    hub.wait_until_ready();
+    assert_eq!(hub.get_quantities(""), json!({"north/rice/": 20}));
+
+    power_off(&mut hub);
+    wipe_data(&hub);
+    hub.start(&[]);
+    hub.run_json(&["bundle", "import", &path]);
+    hub.run_json(&ACCEPT_LOSS);
+}
+
+#[test]
+fn a_hub_that_lacks_history_and_reaches_no_other_does_not_blame_another_hub() {
+    let mut founder = TestNode::start_founder();
+    let history_path = find_newest_file(&founder, "history", "active");
+    receive_rice(&founder);
+    while history_path.exists() {
+        founder.write_until_snapshot();
+    }
+    let sealed_path = find_newest_file(&founder, "history", "sealed");
+    drop(add_two_hubs(&founder));
+    assert!(founder.terminate());
+    fs::remove_file(sealed_path).unwrap();
+    founder.start(&[]);
+    founder.wait_until_ready();
+    founder
+        .get("/v1/stock-card?site=north&item=rice")
+        .assert_error(503, "catching_up", "this hub lacks that history");
 }
 
 #[test]

@@ -286,3 +286,27 @@ fn check_waiver(has_laptop: bool) {
     expected_ids.push(lost_id);
     assert_eq!(list_confirmed_ids(&blocked), expected_ids);
 }
+
+#[test]
+fn an_import_warns_of_the_writes_that_it_skips_behind_a_destroyed_one() {
+    let hub = TestNode::start_founder();
+    let mut device = hub.start_member("device", &["writer"]);
+    device.wait_for_same_view(&hub);
+    device.disconnect();
+    device.write(build_receive("north", "damaged-key", 7));
+    device.write(build_receive("north", "rice", 10));
+    assert!(device.terminate());
+    damage_both_copies(&device, b"damaged-key");
+    device.start(&[]);
+    device.wait_until_ready();
+
+    let path = device.get_path("courier.kumo");
+    let path = path.to_str().unwrap();
+    device.run_json(&["bundle", "export", path]);
+    let summary = hub.run_json(&["bundle", "import", path]);
+    assert_eq!(hub.get_quantities(""), json!({}));
+    assert!(
+        summary["warning"].to_string().contains("were not imported"),
+        "{summary}"
+    );
+}

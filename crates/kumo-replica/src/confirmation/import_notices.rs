@@ -53,6 +53,9 @@ impl ImportNotices {
             env,
         } = context;
         let has_lost_data = RecordKind::DataLoss.is_present(storage);
+        if !has_lost_data {
+            readiness.discard_unknown_count();
+        }
         // A hub that the rest of the backup promotes is no confirmer of the partial chain.
         let awaits_devices = has_lost_data && !self.ignores_devices;
         let importing_keys =

@@ -4,7 +4,7 @@
 
 use kumo_view::{ViewHandle, ViewKind};
 
-use super::{readiness::Readiness, writer::LocalWriter};
+use super::{pending_loss::record_accepted_view, readiness::Readiness, writer::LocalWriter};
 use crate::context::Context;
 
 /// With fewer confirmers, no majority is left after a loss, so the evidence could never arrive.
@@ -24,8 +24,8 @@ pub(crate) enum ReadGate {
 }
 
 impl ReadGate {
-    pub fn new(has_lost_data: bool, has_marker: bool) -> Self {
-        match (has_lost_data, has_marker) {
+    pub fn new(has_unaccepted_view: bool, has_marker: bool) -> Self {
+        match (has_unaccepted_view, has_marker) {
             (true, _) => Self::AwaitingOwnEntry,
             (false, false) => Self::AwaitingReports,
             (false, true) => Self::Open,
@@ -40,6 +40,9 @@ impl ReadGate {
         writer: &LocalWriter,
         readiness: &mut Readiness,
     ) {
+        if readiness.is_chain_accepted && matches!(self, Self::AwaitingOwnEntry) {
+            record_accepted_view(&mut context.storage);
+        }
         if readiness.is_readable() || readiness.is_chain_accepted {
             *self = Self::Open;
         }

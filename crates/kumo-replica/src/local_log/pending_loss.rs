@@ -18,6 +18,9 @@ const BARRIER_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// The key suffix of the record with the id of [`LossRecovery::barrier`].
 const BARRIER_SUFFIX: &[u8] = b"b";
 
+/// The key suffix of the record that an import or the operator has supplied the view since the last loss.
+const ACCEPTED_VIEW_SUFFIX: &[u8] = b"a";
+
 /// How a disk lost data.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum LossKind {
@@ -38,6 +41,7 @@ impl LossKind {
             RecordChange::delete(&RecordKind::ChosenChain.build_key(&[])),
             RecordChange::put(&RecordKind::DataLoss.build_key(&[]), Vec::new()),
             self.build_record(),
+            RecordChange::delete(&RecordKind::PendingLoss.build_key(ACCEPTED_VIEW_SUFFIX)),
             build_barrier_deletion(),
         ]
     }
@@ -47,6 +51,18 @@ impl LossKind {
             &RecordKind::PendingLoss.build_key(&[]),
             codec::encode(&self),
         )
+    }
+}
+
+/// Whether [`record_accepted_view`] has succeeded since the last loss.
+pub(super) fn has_accepted_view(storage: &Storage) -> bool {
+    (storage.get_record(&RecordKind::PendingLoss.build_key(ACCEPTED_VIEW_SUFFIX))).is_some()
+}
+
+pub(super) fn record_accepted_view(storage: &mut Storage) {
+    let key = RecordKind::PendingLoss.build_key(ACCEPTED_VIEW_SUFFIX);
+    if let Err(error) = storage.put_record(&key, Vec::new()) {
+        tracing::warn!("cannot record that the view is accepted: {error}");
     }
 }
 

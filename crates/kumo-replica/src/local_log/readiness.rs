@@ -231,9 +231,17 @@ impl Readiness {
         self.stated_count = self.stated_count.max(Some(checkpoint_count));
     }
 
-    /// Reports that the chain has refused a record of that bundle, so that its rest cannot be imported either.
+    /// Reports that no rest of that bundle can be imported: it has ended, or the chain has refused a record of it.
     pub fn discard_stated_count(&mut self) {
         self.stated_count = None;
+    }
+
+    /// Stops waiting for the rest of a bundle that states no length. Only a node that has lost data waits for that.
+    pub fn discard_unknown_count(&mut self) {
+        self.stated_count.take_if(|count| *count == u64::MAX);
+        if self.import_state == ImportState::PartialChain(u64::MAX) {
+            self.import_state = ImportState::Finished;
+        }
     }
 
     /// The checkpoint count that a whole bundle must reach to replace the unfinished ones, if there are any.

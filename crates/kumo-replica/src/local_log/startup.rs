@@ -15,7 +15,7 @@ use crate::{
     },
     local_log::{
         marker::MarkerState,
-        pending_loss::LossKind,
+        pending_loss::{LossKind, has_accepted_view},
         readiness::{Observation, Origin, PeerReports, Readiness, Transition},
         written_chain::read_written_checkpoint_count,
     },
@@ -30,6 +30,8 @@ pub(crate) struct DiskReport {
     /// The confirmed length that the node had reached since boot.
     pub previous_confirmed_length: u64,
     pub has_lost_data: bool,
+    /// Whether an import or the operator has supplied the view since that loss.
+    pub is_view_accepted: bool,
     /// The loss that this or an earlier start found, if the node has yet to catch up after it.
     pub pending_loss: Option<LossKind>,
 }
@@ -141,6 +143,7 @@ pub(crate) fn inspect_disk(
         origin,
         previous_confirmed_length: marker.confirmed_length().max(stored_length.unwrap_or(0)),
         pending_loss,
+        is_view_accepted: !(has_lost_data || may_be_image) && has_accepted_view(storage),
         has_lost_data: has_lost_data || may_be_image || RecordKind::DataLoss.is_present(storage),
     })
 }

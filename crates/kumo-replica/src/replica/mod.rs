@@ -114,7 +114,10 @@ impl Replica {
         publish_displacements(&storage, &view);
         publish_detached_entries(&storage, &view, env.key());
         let mut replica = Self {
-            read_gate: ReadGate::new(disk.has_lost_data, marker.votes().is_some()),
+            read_gate: ReadGate::new(
+                disk.has_lost_data && !disk.is_view_accepted,
+                marker.votes().is_some(),
+            ),
             anchoring: Anchoring::new(time.monotonic),
             confirmation: ConfirmationDriver::new(
                 marker,

@@ -306,3 +306,16 @@ fn the_retry_of_a_destroyed_write_is_saved_again_and_counts_once() -> TestResult
     }
     Ok(())
 }
+
+#[test]
+fn the_status_never_advises_to_keep_an_index_that_is_waived() -> TestResult {
+    let (mut cluster, writes) = destroy_writes(ClusterConfig::new(3, 3))?;
+    let waiver = get_needed_waiver(&cluster);
+    cluster.change_membership(0, vec![Change::WaiveEntries(waiver.clone())])?;
+    cluster.run_until(TIMEOUT, |cluster| {
+        let advice = get_status(cluster, DEVICE).needed_waivers.pop();
+        (advice.inspect(|advice| assert_eq!(*advice, waiver))).is_none()
+    })?;
+    wait_until_confirmed(&mut cluster, writes[ITEMS.len()])?;
+    assert_recovered(&mut cluster, &writes)
+}

@@ -384,3 +384,35 @@ fn a_wiped_device_refuses_another_body_under_an_old_key() {
         "the wiped device accepts another body"
     );
 }
+
+#[test]
+#[should_panic(expected = "the damaged device refuses a new write")]
+fn known_issue_a_damaged_device_refuses_a_new_write_that_equals_one_of_an_earlier_release() {
+    let cluster = &mut start_cluster_with(ClusterConfig {
+        rules_version: Some(2),
+        parameters: kumo_chain::Parameters::FIRST,
+        ..ClusterConfig::new(3, 1)
+    })
+    .unwrap();
+    let build_put = |idempotency| Request::Write {
+        operations: vec![kumo_ledger::parse_operation(PUT.as_bytes()).unwrap()],
+        precheck: true,
+        idempotency,
+    };
+    (cluster.run_command(DEVICE, build_put(None)).unwrap()).unwrap();
+    let changes = vec![kumo_chain::Change::SetRulesVersion(5)];
+    let request = Request::ChangeMembership(changes, Default::default());
+    cluster.run_command(0, request).unwrap().unwrap();
+    cluster.converge().unwrap();
+    cluster.stop_node(DEVICE, false);
+    for prefix in ["wal/", "integrity/"] {
+        cluster.delete_file(DEVICE, prefix);
+    }
+    cluster.start_node(DEVICE).unwrap();
+    run_seconds(cluster, 60).unwrap();
+    let reply = cluster.run_command(DEVICE, build_put(Some(build_client_key(0))));
+    assert!(
+        !matches!(reply.unwrap(), Err(RequestError::RetryUndecidable { .. })),
+        "the damaged device refuses a new write"
+    );
+}

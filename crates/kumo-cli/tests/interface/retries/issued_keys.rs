@@ -175,7 +175,9 @@ fn a_merge_lists_the_later_of_a_write_and_its_superseding_write_as_a_conflict() 
         let key = format!("{key};supersede");
         post_lines(&device, "/v1/operations", &key, &build_lines(item, 2)[..3]);
     }
-    device.wait_for_same_view(&peer);
+    wait_until("the peer has the superseding writes", || {
+        peer.get_quantities("")["north/salt/"] == 6
+    });
     assert!(peer.terminate() && device.terminate());
     std::fs::remove_dir_all(device.data_directory().join("data")).unwrap();
     hub.start(&[]);

@@ -108,7 +108,7 @@ fn a_retry_is_reversed_after_a_second_wipe_unless_a_clerk_may_have_cancelled_it(
     device.disconnect();
     let issue = crate::support::build_issue("north", "conflict", 5);
     let conflict = post_with_key(&device, "conflict", &issue).expect_ok()["id"].take();
-    hub.write_confirmed(&[issue.clone()]);
+    hub.write_confirmed(std::slice::from_ref(&issue));
     device.reconnect(&hub);
     device.wait_for_same_view(&hub);
     hub.write_confirmed(&[build_receive("north", "conflict", 20)]);
@@ -119,9 +119,12 @@ fn a_retry_is_reversed_after_a_second_wipe_unless_a_clerk_may_have_cancelled_it(
     }
     post_lines(&device);
     post_with_key(&device, "conflict", &issue).expect_ok();
-    device.wait_for_same_view(&relay);
+    wait_until("the relay has the retries", || {
+        relay.get_quantities("")["north/conflict/"] == 15
+    });
     assert!(device.terminate());
     hub.start(&[]);
+    hub.wait_until_ready();
     relay.wait_for_same_view(&hub);
     wait_until("the retries are confirmed", || {
         hub.get_quantities("?view=confirmed")["north/conflict/"] == 15
@@ -141,4 +144,18 @@ fn a_retry_is_reversed_after_a_second_wipe_unless_a_clerk_may_have_cancelled_it(
     wait_until("each write counts once", || {
         hub.get_quantities("?view=confirmed") == expected
     });
+}
+
+#[test]
+#[should_panic(expected = "the offline device refuses a new write")]
+fn known_issue_a_wiped_offline_device_refuses_a_value_under_a_new_key_of_a_client() {
+    let (mut hub, mut device) = start_pair("6", &[]);
+    let _relay = wipe_behind_relay(&mut hub, &mut device);
+    let operation = json!({"type": "kv.put", "key": "new", "value": 1});
+    post_with_key(&device, &issue_key(&device, &operation), &operation).expect_ok();
+    let response = post_with_key(&device, "new", &operation);
+    assert_ne!(
+        response.body["error"]["code"], "retry_undecidable",
+        "the offline device refuses a new write"
+    );
 }

@@ -92,6 +92,7 @@ pub(crate) fn finish_import(
         if storage.is_confirmer(&env.key())
             && !readiness.covers_partial_chain(bundle_checkpoint_count)
         {
+            readiness.discard_stated_count();
             return Ok(());
         }
         let count = storage.checkpoint_count();

@@ -23,7 +23,16 @@ pub(crate) fn list_needed_waivers(context: &Context) -> Vec<RangeWaiver> {
             .graph()
             .get_stored_length(&log)
             .min(ranges[0].1.start);
-        let ranges = std::iter::once(prefix).chain(ranges.iter().map(|(_, range)| range.clone()));
+        // The prefix has the placeholders of an earlier waiver. If a new one kept those, a late copy would be discarded.
+        let prefixes = match storage.chain().membership().get_waiver(&log) {
+            Some(waiver) => Vec::from_iter(
+                (waiver.kept_ranges.iter()).map(|range| range.start..range.end.min(prefix.end)),
+            ),
+            None => vec![prefix],
+        };
+        let ranges = prefixes
+            .into_iter()
+            .chain(ranges.iter().map(|(_, range)| range.clone()));
         let kept_ranges = ranges.filter(|range| !range.is_empty()).collect();
         RangeWaiver { log, kept_ranges }
     };
