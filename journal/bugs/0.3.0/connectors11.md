@@ -9,5 +9,4 @@ A model tester found it on 2dee6307.
 - **Tests.** `only_one_of_a_write_and_its_superseding_write_counts_after_a_wipe`.
 - **A peer that the wiped node has not reached** may have the only copy of the first write, and both then counted. A node therefore never supersedes a key from before its last loss. The test is `a_wiped_device_does_not_supersede_a_write_that_only_an_unreachable_peer_has`.
 - **Cost and limits.** After a loss, `;supersede` of an older key is `retry_undecidable` even if that key is unused. The client retries the original instead.
-  Both still count if a client sends the original after its superseding write, and the node has lost the only record of that write. Its disk and
-  view then equal those of a node that never got the superseding write, which must accept the original.
+  For an original that is sent after its superseding write, see [restarts1](restarts1.md).

@@ -9,7 +9,9 @@ use crate::damage::{edit_file, find_newest_file};
 use crate::lost_disks::{
     add_two_hubs, back_up, get_status, power_off, restore_backup, wait_for_explanation, wipe_data,
 };
-use crate::support::{Response, TestNode, build_issue, build_receive, send_request, wait_until};
+use crate::support::{
+    Response, TestNode, build_issue, build_receive, copy_directory, send_request, wait_until,
+};
 
 const ACCEPT_LOSS: [&str; 3] = ["confirmer", "trust-disk", "--accept-data-loss"];
 
@@ -458,8 +460,11 @@ fn a_hub_that_lacks_history_and_reaches_no_other_does_not_blame_another_hub() {
     let mut founder = TestNode::start_founder();
     let history_path = find_newest_file(&founder, "history", "active");
     receive_rice(&founder);
+    let mut hashes =
+        (0_u64..).map(|index| kumo_log::Hash::compute("test", &[&index.to_le_bytes()]));
     while history_path.exists() {
-        founder.write_until_snapshot();
+        let value = String::from_iter(hashes.by_ref().take(1000).map(|hash| hash.to_string()));
+        founder.write_confirmed(&[json!({"type": "kv.put", "key": "k", "value": value})]);
     }
     let sealed_path = find_newest_file(&founder, "history", "sealed");
     drop(add_two_hubs(&founder));
@@ -514,4 +519,35 @@ fn a_removed_former_hub_that_lacks_old_history_exports_its_writes() {
     removed.run_json(&export_to(&writes_path));
     founder.run_json(&["bundle", "import", &writes_path]);
     removed.assert_command_fails(&export_to(&path), b"", "has all history");
+}
+
+#[test]
+fn a_hub_deletes_the_index_of_another_chain_that_is_shorter_than_its_own() {
+    let (mut hub, mut other) = (TestNode::start_founder(), TestNode::start_founder());
+    other.write_confirmed(&vec![build_receive("camp", "rice", 1); 1500]);
+    hub.write_confirmed(&vec![build_receive("camp", "beans", 1); 2000]);
+    assert!(hub.terminate());
+    let [source, target] = [&other, &hub].map(|node| node.data_directory().join("data"));
+    let list_names = |path: &std::path::Path| {
+        let files = fs::read_dir(path).into_iter().flatten().flatten();
+        Vec::from_iter(files.map(|file| file.file_name().into_string().unwrap()))
+    };
+    wait_until("the receipts are indexed", || {
+        (list_names(&source.join("posting-index")).iter()).any(|name| name.ends_with(".v1"))
+    });
+    assert!(other.terminate());
+    // A backup of `hub` that is copied over the data of `other` leaves these files.
+    let _ = fs::remove_dir_all(target.join("posting-index"));
+    for name in list_names(&source)
+        .iter()
+        .filter(|name| name.contains("index"))
+    {
+        copy_directory(&source.join(name), &target.join(name));
+    }
+    hub.start(&["--site", "hub"]);
+    hub.wait_until_ready();
+    assert_eq!(
+        hub.get_items("/v1/stock-card?site=camp&item=rice"),
+        json!([])
+    );
 }

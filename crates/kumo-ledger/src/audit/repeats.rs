@@ -109,7 +109,7 @@ pub(super) fn build_page(
     } = decode_message(answer)?;
     remove_decided_pairs(&mut pairs, context.reader.confirmed_length(), context)?;
     let operations = pairs.iter().map(|AttemptPair { first, repeat, .. }| {
-        let json = serde_json::json!({"type": "entry.reverse", "id": repeat.to_string(), "note": format!("a retry of {first}")});
+        let json = serde_json::json!({"type": "entry.reverse", "id": repeat.to_string(), "note": format!("automatic reversal of a retry of {first}")});
         crate::parse_operation(json.to_string().as_bytes())
             .expect("a reversal of any entry id is valid")
     });

@@ -405,7 +405,7 @@ fn known_issue_a_damaged_device_refuses_a_new_write_that_equals_one_of_an_earlie
     cluster.run_command(0, request).unwrap().unwrap();
     cluster.converge().unwrap();
     cluster.stop_node(DEVICE, false);
-    for prefix in ["wal/", "integrity/"] {
+    for prefix in ["wal/", "integrity/synced-end"] {
         cluster.delete_file(DEVICE, prefix);
     }
     cluster.start_node(DEVICE).unwrap();
