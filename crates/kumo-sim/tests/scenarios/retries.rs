@@ -387,11 +387,11 @@ fn a_wiped_device_refuses_another_body_under_an_old_key() {
 
 #[test]
 #[should_panic(expected = "the damaged device refuses a new write")]
-fn known_issue_a_damaged_device_refuses_a_new_write_that_equals_one_of_an_earlier_release() {
+fn known_issue_a_damaged_device_refuses_a_new_write_after_an_upgrade() {
     let cluster = &mut start_cluster_with(ClusterConfig {
         rules_version: Some(2),
         parameters: kumo_chain::Parameters::FIRST,
-        ..ClusterConfig::new(3, 1)
+        ..create_config(1)
     })
     .unwrap();
     let build_put = |idempotency| Request::Write {
@@ -403,9 +403,10 @@ fn known_issue_a_damaged_device_refuses_a_new_write_that_equals_one_of_an_earlie
     let changes = vec![kumo_chain::Change::SetRulesVersion(5)];
     let request = Request::ChangeMembership(changes, Default::default());
     cluster.run_command(0, request).unwrap().unwrap();
+    write_history(cluster, 40).unwrap();
     cluster.converge().unwrap();
-    cluster.stop_node(DEVICE, false);
-    for prefix in ["wal/", "integrity/synced-end"] {
+    cluster.isolate_nodes(&[DEVICE]);
+    for prefix in ["wal/", "integrity/synced-end", "history/0000000000000000-"] {
         cluster.delete_file(DEVICE, prefix);
     }
     cluster.start_node(DEVICE).unwrap();
