@@ -312,10 +312,19 @@ fn the_status_never_advises_to_keep_an_index_that_is_waived() -> TestResult {
     let (mut cluster, writes) = destroy_writes(ClusterConfig::new(3, 3))?;
     let waiver = get_needed_waiver(&cluster);
     cluster.change_membership(0, vec![Change::WaiveEntries(waiver.clone())])?;
-    cluster.run_until(TIMEOUT, |cluster| {
-        let advice = get_status(cluster, DEVICE).needed_waivers.pop();
-        (advice.inspect(|advice| assert_eq!(*advice, waiver))).is_none()
-    })?;
+    // The device stores the first placeholder, and cannot upload it.
+    for _ in 0..TIMEOUT.as_millis() {
+        if (cluster.get_storage(DEVICE).unwrap().graph().unwrap()).get_stored_length(&waiver.log)
+            >= 2
+        {
+            break;
+        }
+        cluster.run_for(Duration::from_millis(1))?;
+    }
+    cluster.isolate_nodes(&[DEVICE]);
+    run_seconds(&mut cluster, 10)?;
+    assert_eq!(get_needed_waiver(&cluster), waiver);
+    cluster.heal_network();
     wait_until_confirmed(&mut cluster, writes[ITEMS.len()])?;
     assert_recovered(&mut cluster, &writes)
 }
