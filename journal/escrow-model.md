@@ -36,5 +36,10 @@ already know, and adds 65 idle members. A former member's issue is excused only 
 Seeds 1,000,000 to 1,031,999 and 2,000,000 to 2,071,999 then passed at their first run.
 The seeds in the table refer to the model of that moment. Neither version found [storage3](bugs/0.3.0/storage3.md), which a tester did.
 
-It omits the reconciler, the end of protection, wipes without a backup, clones, chain merges and `precheck=false`. No device is moved or
-restored while a protection is unacknowledged.
+## Moves, restores and visitors during a protection
+
+A third version lets hubs and the unlimited device issue without the protection, and moves and restores devices while it is unacknowledged.
+Four of the 200 default seeds found the mistake in the first fix of [checker1](bugs/0.3.0/checker1.md).
+
+It omits the reconciler, the end of protection, wipes without a backup, clones, chain merges and `precheck=false`. No device is moved
+by an admin that lacks a pending protection.

@@ -13,3 +13,6 @@ A model found it in the project's records. [k37](../k37-recount-flags.md) has th
   `override_of_a_removed_member_stops_the_row_of_its_site`.
 - **Open.** The key still flags unprotected rows, and protected rows of its own sites, which are all sites for an unlimited or moved member.
   No node can avoid that: a thief signs the same bytes as a crew that issued goods before it learned of the removal.
+- **What stops a row.** A receipt that its writer saw applied is only a conflict: `receipt_of_a_removed_member_is_a_conflict_and_stops_no_holder`.
+  An issue within the removed member's share could leave the other holders running if no count has followed it. That was rejected on paper:
+  the balance would omit a known issue, so their deficit would be too small after any further loss.

@@ -7,4 +7,5 @@ A model tester found it.
 - **Fix.** Before its acknowledgement, a node with a loss after the protection requests a recount of the rows that wait for it.
 - **Tests.** `device_that_loses_data_before_its_acknowledgement_flags_the_row` in the ledger tests, and `fault_tests/shelves/wiped_device_acknowledges_protection.py`.
 - **Cost.** A count after such a loss.
-- **Open.** By reading: a device that was also moved to another site cannot flag the rows of its former one.
+- **Later fix.** A device that had also been moved flagged no row of its former site, although a recount request applies at every site:
+  `moved_device_that_loses_data_before_its_acknowledgement_flags_its_former_site`.

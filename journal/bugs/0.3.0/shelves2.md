@@ -7,4 +7,5 @@ A model tester found it.
 - **Fix.** The row stores the period of the entry's position. Only a member that is enrolled in a later period is exempt. Acknowledgements belong to a key, so a namesake's does not count.
 - **Tests.** `protection_waits_for_a_device_that_its_writer_had_not_seen` in the ledger tests, and `fault_tests/shelves/late_protection_ignores_new_device.py`.
 - **Cost.** Each new device writes one acknowledgement per protection of existing stock. A first grant also waits for it within that period, and its removal without one flags the rows.
-- **Open.** By reading: the wait ends if such a device is also moved before it acknowledges.
+- **Later fix.** The wait ended if such a device was also moved. The owner now reads its site limit from before the move:
+  `protection_waits_for_a_moved_device_that_its_writer_had_not_seen`.
