@@ -286,11 +286,12 @@ impl Application for Ledger {
         &self,
         operations: Vec<Vec<u8>>,
         member: &kumo_chain::Member,
+        is_repeated: bool,
         rows: &dyn Rows,
     ) -> Result<Vec<Vec<u8>>, ViewError> {
         match has_earlier_rules(rows) {
             true => Ok(operations),
-            false => crate::enrolment::prepare_enrolment(operations, member, rows),
+            false => crate::enrolment::prepare_enrolment(operations, member, is_repeated, rows),
         }
     }
 

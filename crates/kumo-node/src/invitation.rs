@@ -20,6 +20,7 @@ use serde::{Deserialize, Serialize};
 use subtle::ConstantTimeEq;
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::erasure::{QUERY_PREFIX, REPEATED_JOIN_FORMAT};
 use crate::{DataDirectory, Identity, Node, NodeError, RequestError, Settings, SetupError};
 
 /// The longest lifetime of an invitation.
@@ -161,7 +162,8 @@ impl Invitation {
         settings.validate()?;
         let mut addresses = self.addresses.clone();
         addresses.extend(settings.parse_peers()?.into_iter().map(|peer| peer.address));
-        if !directory.is_initialized() {
+        let is_repeated = directory.is_initialized();
+        if !is_repeated {
             directory.initialize(
                 &directory.generate_identity(self.database),
                 &Settings::default(),
@@ -171,16 +173,28 @@ impl Invitation {
         if identity.database != self.database {
             return Err(InvitationError::OtherDatabase(identity.database));
         }
-        let request = codec::encode(&self.credential);
-        let (address, response) = request_enrolment(
-            &identity.keypair,
-            &self.database,
-            self.inviter,
-            &addresses,
-            &request,
-        )
-        .await
-        .map_err(InvitationError::Unreachable)?;
+        let send_credential = async |prefix: &[u8]| {
+            let request = [prefix, &codec::encode(&self.credential)].concat();
+            request_enrolment(
+                &identity.keypair,
+                &self.database,
+                self.inviter,
+                &addresses,
+                &request,
+            )
+            .await
+            .map_err(InvitationError::Unreachable)
+        };
+        let mut result = None;
+        if is_repeated {
+            let prefix = [QUERY_PREFIX, &[REPEATED_JOIN_FORMAT]].concat();
+            result =
+                Some(send_credential(&prefix).await?).filter(|(_, response)| !response.is_empty());
+        }
+        let (address, response) = match result {
+            Some(result) => result,
+            None => send_credential(&[]).await?,
+        };
         match codec::decode("enrolment response", &response) {
             Ok(Response::Enrolled) => {}
             Ok(Response::EnrolledAfterTakeovers(codes)) => {
@@ -309,10 +323,13 @@ impl Node {
 
     /// Returns the response to an enrolment request from `key`. Calls must not overlap.
     pub(crate) async fn answer_enrolment(&self, key: PublicKey, request: &[u8]) -> Vec<u8> {
-        if let Some(query) = request.strip_prefix(crate::erasure::QUERY_PREFIX) {
-            return self.answer_copy_query(key, query).await;
-        }
-        let result = self.redeem_invitation(key, request).await;
+        let result = match request.strip_prefix(QUERY_PREFIX) {
+            Some([REPEATED_JOIN_FORMAT, request @ ..]) => {
+                self.redeem_invitation(key, request, true).await
+            }
+            Some(query) => return self.answer_copy_query(key, query).await,
+            None => self.redeem_invitation(key, request, false).await,
+        };
         match &result {
             Ok(()) => tracing::info!(%key, "an invitation was used"),
             Err(cause) => tracing::debug!(%key, cause, "an invitation was refused"),
@@ -324,7 +341,12 @@ impl Node {
         })
     }
 
-    async fn redeem_invitation(&self, key: PublicKey, request: &[u8]) -> Result<(), String> {
+    async fn redeem_invitation(
+        &self,
+        key: PublicKey,
+        request: &[u8],
+        is_repeated: bool,
+    ) -> Result<(), String> {
         const UNKNOWN_TOKEN: &str = "this node did not issue the token, or has lost its terms";
         let Credential {
             terms,
@@ -365,7 +387,7 @@ impl Node {
         }
         let member = terms.build_member(key);
         let operations = (reader.application())
-            .prepare_enrolment(operations, &member, &reader)
+            .prepare_enrolment(operations, &member, is_repeated, &reader)
             .map_err(|error| describe_failure(error.into()))?;
         drop(reader);
         // They come first, so that no failure leaves a member without its limits.

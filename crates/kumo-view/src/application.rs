@@ -248,10 +248,12 @@ pub trait Application: Send + Sync + 'static {
 
     /// Returns what an inviter saves before it enrols `member`, given the invitation's `operations` and its latest `rows`.
     /// The enrolment may fail, and the result may be merged days later, when another key has that name.
+    /// With `is_repeated`, another inviter may have saved such a result for this key.
     fn prepare_enrolment(
         &self,
         operations: Vec<Vec<u8>>,
         _member: &kumo_chain::Member,
+        _is_repeated: bool,
         _rows: &dyn Rows,
     ) -> Result<Vec<Vec<u8>>, ViewError> {
         Ok(operations)

@@ -433,7 +433,8 @@ impl Fleet {
     pub fn start_join(&mut self, admin: usize, node: usize, limit: &Value) {
         let operations = vec![parse_operation(limit.to_string().as_bytes()).unwrap()];
         let view = self.read_view(admin);
-        for operation in (Ledger.prepare_enrolment(operations, &MEMBERS[node], &view.rows)).unwrap()
+        for operation in
+            (Ledger.prepare_enrolment(operations, &MEMBERS[node], false, &view.rows)).unwrap()
         {
             self.write_bytes(admin, &operation);
         }

@@ -295,6 +295,16 @@ impl View {
 
     /// Saves what `admin` does before it enrols the key of `seed` as `name`, with an invitation for `site`.
     pub fn start_join(&mut self, name: &str, seed: u8, site: Option<&str>) -> Vec<Signed> {
+        self.start_join_with(name, seed, site, false)
+    }
+
+    pub fn start_join_with(
+        &mut self,
+        name: &str,
+        seed: u8,
+        site: Option<&str>,
+        is_repeated: bool,
+    ) -> Vec<Signed> {
         let operations = site.map(|site| {
             let json = json!({"type": "member.set_sites", "member": name, "sites": [site]});
             parse_operation(json.to_string().as_bytes()).unwrap()
@@ -302,6 +312,7 @@ impl View {
         let operations = Ledger.prepare_enrolment(
             Vec::from_iter(operations),
             &build_member(name, seed),
+            is_repeated,
             &self.replay,
         );
         Vec::from_iter(operations.unwrap().into_iter().map(|bytes| {

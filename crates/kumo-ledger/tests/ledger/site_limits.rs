@@ -165,14 +165,23 @@ fn owner_that_has_lost_a_site_passes_it_on() {
 }
 
 #[test]
-#[should_panic(expected = "the first invitation limits the device")]
-fn known_issue_a_late_limit_binds_its_own_key_after_a_join_without_sites() {
+fn late_limit_does_not_bind_its_own_key_after_a_join_without_sites() {
     let mut view = View::new();
     let late_entries = view.clone().start_join("bo", 1, Some("south"));
-    view.join_device("bo", 1, None);
+    view.start_join_with("bo", 1, None, true);
+    view.enrol_device("bo", 1);
     view.merge(&late_entries[0]);
     let (_, outcome) = view.force("bo", build_stock("receive", json!({"quantity": 1})));
     assert_eq!(outcome, APPLIED, "the first invitation limits the device");
+}
+
+#[test]
+fn repeated_join_without_sites_keeps_the_limit_of_its_name() {
+    let mut view = View::new();
+    view.write("admin", build_limit("bo", "south"));
+    view.start_join_with("bo", 1, None, true);
+    view.enrol_device("bo", 1);
+    assert_site(&view, Some("south"));
 }
 
 #[test]
