@@ -56,7 +56,7 @@ pub struct SiteReport {
     /// An SVG chart of the items that run out first. It is null if nothing was issued.
     chart: Option<String>,
     /// The writers of the site that this node has not been in contact with since the period's end, or whose announced
-    /// entries it lacks.
+    /// entries it lacks. Those without roles were removed after the period's start.
     unsynchronized_writers: Vec<FleetItem>,
     /// The site's open conflicts with goods, which the totals omit.
     open_conflict_count: usize,
@@ -132,7 +132,14 @@ pub async fn get_site_report(
             break;
         }
     }
-    let (fleet, own_key) = (state.node.list_fleet().await?, state.node.public_key());
+    let (mut fleet, own_key) = (state.node.list_fleet().await?, state.node.public_key());
+    fleet.retain(|state| state.member.roles.contains(Role::Writer));
+    fleet.extend(
+        state
+            .node
+            .list_removed_writers(start.as_millisecond())
+            .await?,
+    );
     Cost::Heavy
         .run(move || {
             let usable_stock = report::sum_usable_stock(&reader, &site, now)?;
@@ -144,28 +151,21 @@ pub async fn get_site_report(
             if route.csv {
                 return Lengths::from(&reader).respond_with_csv(REPORT_COLUMNS, &items);
             }
-            let rights = collect_items(|request| {
-                query::list_site_rights(&reader, reader.chain().membership(), request)
-            })?;
-            let excluded_names = BTreeSet::from_iter(
-                rights
-                    .into_iter()
-                    .filter(|rights| !rights.sites.contains(&site))
-                    .map(|rights| rights.member),
-            );
-            let mut writers = Vec::from_iter(fleet.iter().filter(|state| {
+            let mut writers = Vec::new();
+            for state in &fleet {
                 let is_synchronized = (state.is_connected
                     || state.last_contact_ms >= Some(end.as_millisecond()))
                     && !state.merge.is_active()
                     && state.missing_count == 0;
                 // A device that an admin has moved may have worked at the site until its last contact, and after it.
-                let may_have_site = !excluded_names.contains(&state.member.name)
-                    || state.profile.site.as_ref() == Some(&site);
-                state.member.roles.contains(Role::Writer)
-                    && state.member.key != own_key
-                    && may_have_site
+                if state.member.key != own_key
                     && !is_synchronized
-            }));
+                    && (state.profile.site.as_ref() == Some(&site)
+                        || query::is_site_allowed(&reader, &state.member, &site)?)
+                {
+                    writers.push(state);
+                }
+            }
             writers.sort_by_key(|state| state.profile.site.as_ref() != Some(&site));
             let chart = report::render_cover_chart(&items).map_err(ApiError::internal)?;
             let conflicts = collect_items(|request| {

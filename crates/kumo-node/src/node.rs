@@ -333,6 +333,20 @@ impl Node {
         }
     }
 
+    /// Lists the writers that were removed from the wall clock time `start_ms` on, while this node may have lacked their entries.
+    pub async fn list_removed_writers(
+        &self,
+        start_ms: i64,
+    ) -> Result<Vec<crate::FleetMember>, NodeError> {
+        match self
+            .send_request(Request::ListRemovedWriters { start_ms })
+            .await?
+        {
+            Reply::Fleet(members) => Ok(members),
+            _ => unreachable!("the reply to ListRemovedWriters is a list of members"),
+        }
+    }
+
     /// Declares that this confirmer's disk is not an old copy, so that it votes again after a reboot
     /// without waiting for other confirmers. If that is wrong, confirmed entries can be lost.
     ///
@@ -506,6 +520,7 @@ impl Node {
             Request::IssueKey { .. }
                 | Request::GetStatus
                 | Request::ListFleet
+                | Request::ListRemovedWriters { .. }
                 | Request::ListRepeatedWrites
                 | Request::FindWrite(_)
                 | Request::ExportRecords { .. }

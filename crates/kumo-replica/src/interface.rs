@@ -197,6 +197,11 @@ pub enum Request {
     GetStatus,
     /// Answered with [`Reply::Fleet`].
     ListFleet,
+    /// Answered with [`Reply::Fleet`], which has the removed writers whose entries this node may lack.
+    ListRemovedWriters {
+        /// The earliest removal, by the wall clock.
+        start_ms: i64,
+    },
     /// Makes a `recovering` confirmer `current` on the operator's word.
     TrustDisk {
         /// Whether to do so even if the node knows that its disk lost data.

@@ -57,6 +57,43 @@ fn a_report_names_a_moved_device_and_then_its_conflict() {
 }
 
 #[test]
+fn a_report_names_a_writer_that_was_offline_at_its_removal() {
+    let mut hub = TestNode::start_founder();
+    hub.write_confirmed(&[build_receive("first", "rice", 100)]);
+    let [mut tablet, mut connected_tablet] = start_offline_tablets(&hub);
+    tablet.write(build_issue("first", "rice", 30));
+    tablet.kill();
+    connected_tablet.reconnect(&hub);
+    wait_until("only the first tablet is out of contact", || {
+        let get_age = |name| {
+            hub.get_items(&format!("/v1/fleet?search={name}"))[0]["seconds_since_contact"].as_u64()
+        };
+        get_age("first") >= Some(3) && get_age("second") == Some(0)
+    });
+    for name in ["first", "second"] {
+        hub.run_json(&["member", "remove", name]);
+    }
+    let list_names = |hub: &TestNode, query: &str| {
+        let report = hub
+            .get(&format!("/v1/reports/site?site=first{query}"))
+            .expect_ok();
+        crate::audit::list_fields(report["unsynchronized_writers"].as_array().unwrap(), "name")
+    };
+    wait_until("the report names the first tablet", || {
+        list_names(&hub, "") == json!(["first"])
+    });
+    assert!(hub.terminate());
+    hub.start(&["--site", "hub"]);
+    hub.wait_until_ready();
+    assert_eq!(list_names(&hub, ""), json!(["first"]));
+    let [earlier, later] =
+        [-1, 1].map(|hours| jiff::Timestamp::now() + jiff::SignedDuration::from_hours(hours));
+    for query in [format!("&to={earlier}"), format!("&from={later}")] {
+        assert_eq!(list_names(&hub, &query), json!([]), "{query}");
+    }
+}
+
+#[test]
 fn the_status_names_a_wrong_clock() {
     let hub = TestNode::start_founder();
     let tablet = hub.start_member("tablet", &["writer"]);

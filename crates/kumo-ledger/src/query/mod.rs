@@ -36,7 +36,8 @@ pub use self::groups::{
 pub use self::opened::read_opened_rows;
 pub use self::policies::{
     CatalogueItem, HoldItem, LotItem, SiteItem, SiteRightsItem, get_item, get_lot, get_site,
-    has_item_catalogue, list_holds, list_items, list_lots, list_site_rights, list_sites,
+    has_item_catalogue, is_site_allowed, list_holds, list_items, list_lots, list_site_rights,
+    list_sites,
 };
 pub use self::recount_reasons::RecountReason;
 pub use self::reservations::{filter_reservations, list_reservations};

@@ -244,6 +244,20 @@ pub fn list_site_rights(
     })
 }
 
+/// Returns whether the site limit of the present or removed `member` includes `site`.
+pub fn is_site_allowed(
+    rows: &dyn Rows,
+    member: &kumo_chain::Member,
+    site: &str,
+) -> Result<bool, QueryError> {
+    if has_earlier_rules(rows) {
+        return Ok(true);
+    }
+    let value = rows.get(&Table::MemberSites.encode_key(&[member.name.as_bytes()]))?;
+    let limit = SiteLimits(value.as_deref()).find_limit(compute_key_id(&member.key));
+    Ok(limit.allows_site(site.as_bytes()))
+}
+
 /// Lists the sites that have stock or a `site.set`, with one seek for each.
 pub fn list_sites(rows: &dyn Rows, request: PageRequest<'_>) -> Result<Page<SiteItem>, QueryError> {
     if has_earlier_rules(rows) {

@@ -5,7 +5,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
 };
 
-use kumo_chain::Member;
+use kumo_chain::{Member, Role};
 use kumo_log::{LogId, PublicKey};
 use serde::{Deserialize, Serialize};
 
@@ -16,6 +16,8 @@ use crate::{context::Context, replication::missing_logs::MemberReports};
 
 /// The most merges in a status.
 const MAX_LISTED_MERGES: usize = 8;
+/// A hub may learn of the lost link of a removed member this much earlier than of the removal.
+const REMOVAL_DELAY_MS: u64 = 2000;
 
 /// Asks a confirmer for the names of the members that have not reported support for this rules version.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -86,16 +88,51 @@ impl FleetMonitor {
     }
 
     fn list_members(&self, storage: &ChainStorage, env: &Environment) -> Vec<FleetMember> {
+        self.describe_members(storage.chain().membership().members(), storage, env)
+    }
+
+    /// The writers that were removed from the wall clock time `start_ms` on, while this node may have lacked their entries.
+    pub fn list_removed_writers(
+        &self,
+        start_ms: i64,
+        storage: &ChainStorage,
+        env: &Environment,
+    ) -> Vec<FleetMember> {
+        let (membership, now_ms) = (
+            storage.chain().membership(),
+            self.table.get_time_ms(env.time()),
+        );
+        let max_age_ms = env.time().wall_clock_ms.saturating_sub(start_ms);
+        let members = self.table.removals().iter().filter_map(|(key, removal)| {
+            let is_selected = now_ms.saturating_sub(removal.time_ms) <= max_age_ms
+                && membership.has_ever_had_role(key, Role::Writer);
+            membership.get_member(key).filter(|_| is_selected)
+        });
+        let mut states = self.describe_members(members, storage, env);
+        states.retain(|state| {
+            let removal = &self.table.removals()[&state.member.key];
+            let age_ms = removal.record.get_age_ms(removal.time_ms);
+            state.missing_count > 0 || age_ms.is_none_or(|age_ms| age_ms > REMOVAL_DELAY_MS)
+        });
+        states
+    }
+
+    fn describe_members<'a>(
+        &self,
+        members: impl Iterator<Item = &'a Member>,
+        storage: &ChainStorage,
+        env: &Environment,
+    ) -> Vec<FleetMember> {
         let mut stored_counts = BTreeMap::<PublicKey, u64>::new();
         for (_, header, lengths) in storage.graph().iter_logs() {
             *stored_counts.entry(header.writer).or_default() += lengths.stored - lengths.confirmed;
         }
         let now_ms = self.table.get_time_ms(env.time());
         let describe_member = |member: &Member| {
-            let mut record = self
-                .table
-                .records()
-                .get(&member.key)
+            let removal =
+                (self.table.removals().get(&member.key)).filter(|_| member.roles.is_empty());
+            let mut record = (removal.map(|removal| &removal.record))
+                .or(self.table.records().get(&member.key))
                 .cloned()
                 .unwrap_or_default();
             let mut merge = self
@@ -134,12 +171,7 @@ impl FleetMonitor {
                 merge,
             }
         };
-        storage
-            .chain()
-            .membership()
-            .members()
-            .map(describe_member)
-            .collect()
+        members.map(describe_member).collect()
     }
 
     pub fn answer_old_members_request(&self, call: Call<OldMembersRequest>, context: &mut Context) {

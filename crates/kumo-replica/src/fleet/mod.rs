@@ -81,6 +81,8 @@ pub(crate) struct FleetMonitor {
     own_merge: MergeProgress,
     /// The checkpoint count at the last update. A peer that has fewer lags.
     previous_checkpoint_count: u64,
+    /// The checkpoint count up to which the table has the removals.
+    removal_checkpoint_count: u64,
     updated_at: Option<Duration>,
     /// The table's time at which the live links were last known to work.
     verified_ms: i64,
@@ -95,6 +97,7 @@ impl FleetMonitor {
         Self {
             process_nonce: env.random().random(),
             table: MemberTable::read(storage, env.time()),
+            removal_checkpoint_count: storage.chain().map_or(0, ChainState::checkpoint_count),
             ..Self::default()
         }
     }
@@ -221,6 +224,7 @@ impl FleetMonitor {
         if (self.updated_at.replace(now)).is_some_and(|time| now > time + PAUSE_THRESHOLD) {
             self.unverified_until = now + PAUSE_THRESHOLD;
         }
+        self.update_removals(context);
         self.update_contacts(context);
         self.update_merges(context, exchange, snapshots.get_progress());
         self.send_reports(context, exchange);
@@ -231,6 +235,28 @@ impl FleetMonitor {
             context.env.wake_at(now + UPDATE_INTERVAL);
         } else if !self.links.is_empty() {
             context.env.wake_at(now + IDLE_UPDATE_INTERVAL);
+        }
+    }
+
+    /// Records each new removal. Those that precede this node's knowledge of the member have no known time.
+    fn update_removals(&mut self, context: &Context) {
+        let (chain, now_ms) = (
+            context.storage.chain(),
+            self.table.get_time_ms(context.env.time()),
+        );
+        let previous_count =
+            std::mem::replace(&mut self.removal_checkpoint_count, chain.checkpoint_count());
+        let membership = chain.membership();
+        for member in membership.all_members() {
+            if !member.roles.is_empty() {
+                self.table.delete_removal(member.key);
+            } else if self.table.records().contains_key(&member.key)
+                || !membership
+                    .get_roles_at(&member.key, previous_count)
+                    .is_empty()
+            {
+                self.table.record_removal(member.key, now_ms);
+            }
         }
     }
 

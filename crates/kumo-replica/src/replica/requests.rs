@@ -238,6 +238,10 @@ impl Replica {
                 )
                 .map(Some);
             }
+            Request::ListRemovedWriters { start_ms } => Reply::Fleet(
+                self.fleet
+                    .list_removed_writers(start_ms, &context.storage, &context.env),
+            ),
             Request::ListFleet => {
                 Reply::Fleet(self.fleet.list_fleet(context, self.links.outdated_keys()))
             }

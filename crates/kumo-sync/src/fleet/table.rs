@@ -22,6 +22,8 @@ const MEMBER_RECORD_PREFIX: u8 = b'u';
 const MAX_CLOCK_DRIFT_MS: u64 = 2000;
 /// The first byte of a stored [`MemberRecord`]. Up to release 0.2.0, a record starts with 0 or 1.
 const RECORD_VERSION: u8 = 2;
+/// The first byte of a stored [`Removal`].
+const REMOVAL_VERSION: u8 = 3;
 
 /// What a node knows about one member.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -102,6 +104,15 @@ impl MemberRecord {
     }
 }
 
+/// What a node knew about a member when it learned of its removal.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Removal {
+    /// On the table's clock.
+    pub time_ms: i64,
+    /// It is not connected.
+    pub record: MemberRecord,
+}
+
 /// Adds `head` to `backlog`, or raises the length of its log there.
 pub fn merge_head(backlog: &mut Vec<Head>, head: Head) {
     match backlog.iter().position(|known| known.log == head.log) {
@@ -125,6 +136,7 @@ struct ClockRecord {
 #[derive(Default)]
 pub struct MemberTable {
     records: BTreeMap<PublicKey, MemberRecord>,
+    removals: BTreeMap<PublicKey, Removal>,
     /// The merges of connected members.
     merges: BTreeMap<PublicKey, MergeProgress>,
     /// The table's time at the origin of the monotonic clock.
@@ -154,10 +166,13 @@ impl MemberTable {
         table.origin_ms = clock.time_ms.saturating_add(downtime_ms) - table.get_time_ms(time);
         table.restored_origins = clock.peer_origins;
         for (key, bytes) in storage.iter_records(&[MEMBER_RECORD_PREFIX]) {
-            let (Ok(key), Some(mut record)) = (
-                key[1..].try_into().map(PublicKey),
-                MemberRecord::decode(bytes),
-            ) else {
+            let Ok(key) = key[1..].try_into().map(PublicKey) else {
+                continue;
+            };
+            if let Ok((REMOVAL_VERSION, removal)) = codec::decode("removal", bytes) {
+                table.removals.insert(key, removal);
+            }
+            let Some(mut record) = MemberRecord::decode(bytes) else {
                 continue;
             };
             if std::mem::take(&mut record.is_connected) {
@@ -195,6 +210,9 @@ impl MemberTable {
         )];
         changes.extend(self.unsaved_keys.iter().map(|key| {
             let record_key = [&[MEMBER_RECORD_PREFIX], &key.0[..]].concat();
+            if let Some(removal) = self.removals.get(key) {
+                return RecordChange::put(&record_key, codec::encode(&(REMOVAL_VERSION, removal)));
+            }
             match self.records.get(key) {
                 Some(record) => {
                     RecordChange::put(&record_key, codec::encode(&(RECORD_VERSION, record)))
@@ -222,6 +240,33 @@ impl MemberTable {
     /// Each member's record.
     pub fn records(&self) -> &BTreeMap<PublicKey, MemberRecord> {
         &self.records
+    }
+
+    /// The removals that this node has seen.
+    pub fn removals(&self) -> &BTreeMap<PublicKey, Removal> {
+        &self.removals
+    }
+
+    /// Records the removal of `key` at `now_ms`, unless it has one.
+    pub fn record_removal(&mut self, key: PublicKey, now_ms: i64) {
+        self.removals.entry(key).or_insert_with(|| {
+            let mut record = self.records.get(&key).cloned().unwrap_or_default();
+            if std::mem::take(&mut record.is_connected) {
+                record.record_contact(now_ms, false);
+            }
+            self.unsaved_keys.insert(key);
+            Removal {
+                time_ms: now_ms,
+                record,
+            }
+        });
+    }
+
+    /// Deletes the removal of `key`, which is a member again.
+    pub fn delete_removal(&mut self, key: PublicKey) {
+        if self.removals.remove(&key).is_some() {
+            self.unsaved_keys.insert(key);
+        }
     }
 
     /// The merges of connected members.
