@@ -31,7 +31,7 @@ class RandomRun:
         self.writes, self.violations, self.digests, self.receipts = [], [], {}, {}
         self.response_counts, self.hub_lock, self.is_running = collections.Counter(), threading.Lock(), True
         for node in cluster.nodes:
-            node.disk_epoch, node.backup, node.shown_length, node.log_index = 0, None, (0, 0), 0
+            node.disk_epoch, node.shown_length, node.fault_thread = 0, (0, 0), None
             node.mount_point = cluster.root / f"{node}-disk"
             node.mount_point.mkdir()
             subprocess.run(["mount", "-t", "tmpfs", "-o", "size=4g", "tmpfs", node.mount_point], check=True)
@@ -95,10 +95,10 @@ class RandomRun:
                 self.response_counts["receipt", code] += 1
                 if code == 200:
                     self.record_receipt(node, body)
-                elif code != 503 and write["node"] is node and write["disk_epoch"] == node.disk_epoch:
-                    if not write.get("is_reported") and node.binary == BINARY:
-                        write["is_reported"] = True
-                        self.add_violation(f"{node} answered its own {write['id']} with {body}")
+                is_own = write["node"] is node and write["disk_epoch"] == node.disk_epoch
+                if code not in (200, 503) and is_own and not write.get("is_reported") and node.binary == BINARY:
+                    write["is_reported"] = True
+                    self.add_violation(f"{node} answered its own {write['id']} with {body}")
         code, body = node.send_request("GET", "/v1/digest?view=confirmed&timeout_ms=300", timeout=3)
         if code == 200 and disk_epoch == node.disk_epoch:
             length, digest = body["confirmed_length"], (body["order_hash"], body["view_hash"])
@@ -157,7 +157,7 @@ class RandomRun:
             if code != 200:
                 return self.log_event(f"export on {source}: {bundle}")
             killer = threading.Timer(self.random.uniform(0.01, 0.5), target.stop_process)
-            is_killed = target not in self.hubs + self.devices or target in self.busy_nodes and target.is_own_fault()
+            is_killed = target in self.busy_nodes and target.fault_thread is threading.current_thread()
             if is_killed := is_killed and self.random.random() < 0.5:
                 killer.start()
             try:
@@ -303,7 +303,7 @@ class RandomRun:
             if node in self.busy_nodes or node in self.hubs and self.busy_nodes & set(self.hubs):
                 continue
             self.busy_nodes.add(node)
-            node.is_own_fault = lambda thread=threading.current_thread(): thread is threading.current_thread()
+            node.fault_thread = threading.current_thread()
             name = self.random.choices(list(weights), list(weights.values()))[0]
             self.check_process(node)
             self.log_event(f"{name} {node}")
