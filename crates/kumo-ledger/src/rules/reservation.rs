@@ -114,7 +114,8 @@ impl Executor<'_> {
             if this.has_rules_6() && !causes.is_empty() {
                 row.add_causes(causes, this.context.id);
                 // A count that has not seen the flag may precede the unknown writes, so it must not clear it.
-                row.reports.current += 1;
+                // A merge may reject the release, so no entry that a count has missed may take its place.
+                this.execute_with_unique_weight(|this| row.reports.current += this.report_weight);
             }
         });
     }

@@ -411,7 +411,11 @@ impl Fleet {
     }
 
     pub fn raise_rules(&mut self, rules_version: u32) {
-        self.append_checkpoint(|_, state, _| state.rules_version = rules_version);
+        self.append_checkpoint(|_, state, count| {
+            state.rules_version = rules_version;
+            let changes = [Change::SetRulesVersion(rules_version)];
+            state.membership = state.membership.apply(&changes, count).unwrap();
+        });
     }
 
     pub fn set_writer_role(&mut self, node: usize, is_writer: bool) {

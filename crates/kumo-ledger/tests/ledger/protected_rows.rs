@@ -298,3 +298,26 @@ fn receipt_of_a_removed_member_is_a_conflict_and_stops_no_holder() {
     assert!(view.is_conflict(&receipt));
     view.write("bo", build_issue(6));
 }
+
+#[test]
+fn count_that_saw_a_rejected_release_takes_no_missed_issue_for_it() {
+    let mut view = build_view(6);
+    let issue = view.write_offline("bo", build_issue(6));
+    view.revoked_writer = Some("bo");
+    let stock = StockKey {
+        site: b"north",
+        item: b"rice",
+        lot: b"",
+    };
+    let mut admin_view = view.clone();
+    let release = admin_view.write(
+        "admin",
+        json!({"type": "stock.release", "reservation": format_share_name(b"bo", stock)}),
+    );
+    let count = admin_view.write("admin", build_count(10));
+    assert_eq!(
+        [issue, release, count].map(|entry| view.merge(&entry)),
+        ["writer_revoked", "not_found", APPLIED]
+    );
+    assert!(view.get_row(["north", "rice", ""]).needs_recount());
+}
