@@ -20,6 +20,7 @@ mod repeats;
 mod report;
 mod scan;
 mod service;
+mod split_corrections;
 mod stale_counts;
 mod subjects;
 mod unmarked;

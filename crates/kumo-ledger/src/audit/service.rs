@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::repeats::RepeatSearch;
 use super::{
     CardSearch, PeriodSearch, UnmarkedSearch, WriterSearch, dated_counts, earlier_writes,
-    forgotten_decisions, pruned_targets, stale_counts,
+    forgotten_decisions, pruned_targets, split_corrections, stale_counts,
 };
 use crate::postings::{ExtractQuery, IndexRequest, RunLengths, SiteIndex};
 
@@ -139,6 +139,7 @@ impl HistoryService for LedgerHistory {
             || stale_counts::needs_check(operations, reader)
             || dated_counts::needs_check(operations, reader)
             || forgotten_decisions::needs_check(operations, reader)
+            || split_corrections::needs_check(operations, reader)
     }
 
     fn list_write_queries(
@@ -185,6 +186,7 @@ impl HistoryService for LedgerHistory {
         if stale_counts::needs_check(operations, reader) {
             stale_counts::mark_stale_counts(operations, now_ms, reader)?;
         }
+        split_corrections::insert_amendments(operations, reader)?;
         earlier_writes::check_write(operations, precheck, reader)
     }
 }

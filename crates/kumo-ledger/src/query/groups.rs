@@ -13,7 +13,7 @@ use kumo_view::{Conflict, Reason, ViewError, ViewReader};
 
 use self::batches::divide_decisions;
 use super::conflicts::{ConflictFilter, describe_conflict, list_resource_keys, select_conflicts};
-use super::preview::{preview_correction, simulate_correction};
+use super::preview::{draft_correction_amendments, preview_correction};
 use super::{
     ConflictGroupItem, ConflictItem, GroupAction, GroupError, MAX_LISTED_CONFLICT_COUNT,
     MAX_PAGE_BYTES, Page, PageBuilder, PageRequest, QueryError, frozen, has_earlier_rules,
@@ -120,7 +120,10 @@ pub fn build_group_operations(
         ),
     };
     let amendments = match action {
-        GroupAction::Correct => simulate_correction(reader, &records)?.amendments,
+        GroupAction::Correct => {
+            let conflicts = Vec::from_iter(records.iter().map(ConflictRecord::as_conflict));
+            draft_correction_amendments(reader, &conflicts)?
+        }
         GroupAction::Resolve => Vec::new(),
     };
     // Each amendment embeds its whole target, so it is an entry of its own.

@@ -6,7 +6,7 @@ mod conflicts;
 mod groups;
 mod opened;
 mod policies;
-mod preview;
+pub(crate) mod preview;
 mod recount_reasons;
 mod reservations;
 mod shortage;

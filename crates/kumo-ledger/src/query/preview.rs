@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use kumo_ledger_frozen::formats::RowOverlay;
 use kumo_ledger_frozen::query::grouping::ConflictRecord;
-use kumo_view::{Context, Rows, Transaction, ViewError, ViewReader, Writer, WriterView};
+use kumo_view::{Conflict, Context, Rows, Transaction, ViewError, ViewReader, Writer, WriterView};
 use serde_json::{Value, json};
 
 use super::groups::split_deliveries::draft_amendments;
@@ -15,16 +15,24 @@ use crate::rows::{StockRow, Table, TransitRow, decode_key, decode_record};
 use crate::{Ledger, parse_operation};
 
 /// The correction of a group, after it has run on a copy of the rows.
-pub(super) struct Correction<'a> {
+struct Correction<'a> {
     /// The operations that must precede it.
-    pub amendments: Vec<Value>,
+    amendments: Vec<Value>,
     overlay: RowOverlay<'a>,
 }
 
+/// Returns the `entry.amend` operations that must precede the corrections of `conflicts`.
+pub(crate) fn draft_correction_amendments(
+    reader: &ViewReader,
+    conflicts: &[Conflict<'_>],
+) -> Result<Vec<Value>, ViewError> {
+    Ok(execute_corrections(reader, conflicts, Vec::new())?.amendments)
+}
+
 /// Corrects `group` in its order, after the amendments that this needs.
-pub(super) fn simulate_correction<'a>(
+fn simulate_correction<'a>(
     reader: &'a ViewReader,
-    group: &[ConflictRecord],
+    group: &[Conflict<'_>],
 ) -> Result<Correction<'a>, ViewError> {
     let correction = execute_corrections(reader, group, Vec::new())?;
     match correction.amendments.is_empty() {
@@ -36,7 +44,7 @@ pub(super) fn simulate_correction<'a>(
 /// Executes `amendments` first. Without any, it drafts and executes those of each conflict before its correction.
 fn execute_corrections<'a>(
     reader: &'a ViewReader,
-    group: &[ConflictRecord],
+    group: &[Conflict<'_>],
     mut amendments: Vec<Value>,
 ) -> Result<Correction<'a>, ViewError> {
     let (chain, mut overlay) = (reader.chain(), RowOverlay::new(reader));
@@ -55,15 +63,14 @@ fn execute_corrections<'a>(
         read_operation: &|id| reader.read_operation(id),
     };
     let (needs_drafts, mut start) = (amendments.is_empty(), 0);
-    for record in group {
-        let conflict = record.as_conflict();
+    for conflict in group {
         if needs_drafts && conflict.outcome.decode(&Ledger).reason() == Some(NOT_FOUND) {
-            amendments.extend(draft_amendments(reader, &conflict, &mut |key| {
+            amendments.extend(draft_amendments(reader, conflict, &mut |key| {
                 let slot = overlay.resolve_key(key);
                 overlay.get(slot).map(<[u8]>::to_vec)
             })?);
         }
-        let correction = json!({"type": "conflict.correct", "id": record.id.to_string()});
+        let correction = json!({"type": "conflict.correct", "id": conflict.id.to_string()});
         for operation in amendments[start..].iter().chain([&correction]) {
             let bytes = parse_operation(operation.to_string().as_bytes())
                 .expect("its names and figures are those of an entry");
@@ -71,7 +78,7 @@ fn execute_corrections<'a>(
             // Preparation executes the operation. The write reports a refusal.
             prepare_entry(
                 &bytes,
-                &Context::new(record.id, &writer),
+                &Context::new(conflict.id, &writer),
                 &mut overlay,
                 view,
             )?;
@@ -91,7 +98,8 @@ pub(super) fn preview_correction(
     group: &[ConflictRecord],
     item: &mut ConflictGroupItem,
 ) -> Result<(), ViewError> {
-    let overlay = simulate_correction(reader, group)?.overlay;
+    let conflicts = Vec::from_iter(group.iter().map(ConflictRecord::as_conflict));
+    let overlay = simulate_correction(reader, &conflicts)?.overlay;
     for (key, after) in &overlay.rows {
         let before = reader.get(key)?;
         let values = [before.as_deref(), after.as_deref()];

@@ -78,6 +78,28 @@ fn correction_counts_both_parts_of_a_delivery_in_either_order() {
 }
 
 #[test]
+fn correction_of_one_conflict_counts_both_parts_of_a_delivery() {
+    for (version, is_batch) in [(5, false), (6, false), (6, true)] {
+        let (hub, [mut device]) = start_partitioned_with_rules(version, &build_shipment());
+        hub.write_confirmed(&[build_receipt("S", &[("rice", 100, 37), ("oil", 40, 0)])]);
+        let part = device.write(build_receipt("S", &[("rice", 60, 60), ("oil", 40, 40)]));
+        device.reconnect(&hub);
+        let mut correction =
+            json!({"type": "conflict.correct", "id": get_id(&part), "note": "second truck"});
+        if is_batch {
+            correction = json!({"type": "batch", "operator": "Ana", "operations": [correction]});
+        }
+        hub.write_confirmed(&[correction]);
+        assert_eq!(
+            hub.get_quantities("?site=camp"),
+            json!({"camp/oil/": 40, "camp/rice/": 97})
+        );
+        assert_eq!(list_losses(&hub), json!([3]));
+        assert_explained_card(&hub, "camp");
+    }
+}
+
+#[test]
 #[should_panic(expected = "the second part is omitted")]
 fn known_issue_two_equal_parts_of_a_delivery_are_taken_for_a_repetition() {
     let (hub, [mut device]) = start_partitioned(&build_shipment());
