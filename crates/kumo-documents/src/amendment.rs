@@ -1,6 +1,7 @@
 //! Drafts the `entry.amend` that replaces a mistyped quantity, with that of the receipt which expected it.
 
 mod acknowledgments;
+mod parts;
 
 use std::ops::Range;
 
@@ -38,6 +39,10 @@ pub struct AmendmentRequest {
     /// The site, needed if the entry has that lot at several.
     #[arg(long)]
     pub site: Option<String>,
+    /// The entry is a receipt whose missing goods will follow, so they return to transit instead of being lost.
+    #[arg(long)]
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub partial: bool,
 }
 
 /// The operation that amends an entry.
@@ -62,6 +67,8 @@ pub struct Amendment {
     transit: Option<Transit>,
     /// The destination of its shipment, if the line has been received there.
     loss_site: Option<String>,
+    /// If the line is a partial delivery, the most that it can expect.
+    max_expected: Option<i64>,
 }
 
 /// What remains in transit of a dispatched line.
@@ -141,6 +148,7 @@ impl Amendment {
                 .filter(|_| is_outdated)
                 .map(convert_name),
             transit: None,
+            max_expected: None,
             loss_site: match movement.kind {
                 MovementKind::Receipt(shipment) if movement.destination == Some(shipment.to) => {
                     Some(convert_name(shipment.to))
@@ -161,6 +169,7 @@ impl Amendment {
                 trip_positions: None,
             });
         }
+        amendment.max_expected = amendment.find_max_expected(reader, &movement, request.partial)?;
         Ok(amendment)
     }
 
@@ -247,9 +256,15 @@ impl Amendment {
             kumo_ledger::MAX_QUANTITY
         );
         let change = quantity as i64 - self.quantity;
-        let mut operations = Vec::from_iter(
-            (change != 0).then(|| self.build_operation("quantity", quantity as i64)),
-        );
+        let expected = self
+            .max_expected
+            .map_or(self.expected, |maximum| maximum.min(quantity as i64));
+        let mut operation = self.build_operation("quantity", quantity as i64);
+        if expected != self.expected {
+            operation["expected"] = json!(expected);
+        }
+        let mut operations =
+            Vec::from_iter((change != 0 || expected != self.expected).then_some(operation));
         if let Some(transit) = self.find_received_transit(quantity)
             && transit.quantity + change != 0
         {
@@ -307,6 +322,7 @@ impl Amendment {
             item: Some(self.item.clone()),
             lot: Some(self.lot.clone()),
             site: Some(transit.destination.clone()),
+            partial: false,
         };
         Self::load(reader, &request, pruned_targets)
     }

@@ -129,6 +129,12 @@ pub struct Status {
     pub staged_entry_count: u64,
     /// Null if the node has reached no hub since it started.
     pub seconds_since_hub_contact: Option<f64>,
+    /// The time that the node would stamp on an entry, in milliseconds since 1970.
+    #[serde(default)]
+    pub time_ms: i64,
+    /// The same instant by the last sample of a hub's clock, or `time_ms` without one.
+    #[serde(default)]
+    pub hub_time_ms: i64,
     /// The number of heads of the held entries.
     pub head_count: usize,
     /// The linked peers.
@@ -179,7 +185,10 @@ pub async fn collect_status(node: &Node, kind: ViewKind) -> ApiResult<(Status, L
     let plan_notice = chain.and_then(|chain| describe_exceeded_plan(node, chain));
     let backlog_notice =
         (reader.as_ref()).and_then(|reader| describe_outdated_backlogs(node, reader));
+    let time_ms = node.read_wall_clock_ms();
     let status = Status {
+        time_ms,
+        hub_time_ms: time_ms.saturating_add(node.read_clock_state().get_hub_offset_ms()),
         rules_version,
         newest_rules_version: Ledger.rules_version(),
         notices: rules_notice

@@ -29,7 +29,7 @@ import { saveFile, tokenStorage } from "./app.js";
  * @typedef {{item: string, name: string | null, unit: string | null, barcode: string | null, protected: boolean}} CatalogueItem
  * @typedef {{shipment: string, from: string, to: string, waybill?: string, lines: {item: string, lot: string, quantity: number}[]}} Shipment
  * @typedef {{task: string, site: string, title: string, owner: string | null, instance: number}} Task
- * @typedef {{handoff: string, from: string, to: string, item: string, lot: string, quantity: number, instance?: number}} Handoff
+ * @typedef {{handoff: string, from: string, to: string, item: string, lot: string, quantity: number, instance?: number, waybill?: string, namedShipments?: string[]}} Handoff The console adds the last two.
  * @typedef {{reservation: string, holder: string, site: string, item: string, lot: string, quantity: number, shortfall?: number, instance: number}} Reservation
  * @typedef {object} Conflict
  * @property {string} id
@@ -88,6 +88,8 @@ import { saveFile, tokenStorage } from "./app.js";
  * @property {number} entries_applied
  * @property {number} own_unconfirmed_count
  * @property {number | null} seconds_since_hub_contact
+ * @property {number} time_ms
+ * @property {number} hub_time_ms
  * @property {string | null} confirmation_wait
  * @property {string[]} resumable_hubs
  * @property {SiteMerge[]} merges
@@ -119,6 +121,21 @@ export class ApiError extends Error {
 /** Ignores a blank `token`, which selects the owner's in the Android app. @param {string} token */
 export function saveToken(token) {
   if (token.trim() !== "") tokenStorage.setItem(TOKEN_KEY, token.trim());
+}
+
+/** Saves `token`, unless it would replace another and the node refuses it. @param {string} token */
+export async function saveTokenIfAccepted(token) {
+  if (hasToken()) {
+    const headers = { authorization: formatAuthorization(token.trim()) };
+    const response = await fetch("/v1/accounts", { headers, signal: AbortSignal.timeout(READ_TIMEOUT_MS) });
+    if (response.status === 401) return;
+  }
+  saveToken(token);
+}
+
+/** `fetch` throws on a header value outside Latin-1. With the replacement, such a token gets a 401. @param {string | null} token */
+function formatAuthorization(token) {
+  return `Bearer ${token?.replace(/[^ -~]/g, "?")}`;
 }
 
 export function hasToken() {
@@ -153,9 +170,11 @@ export function saveClerk(clerk) {
  */
 async function fetchResponse(path, options) {
   const clerk = getClerk();
-  // `fetch` throws on a header value outside Latin-1. With the replacement, such a token gets a 401.
-  const token = clerk?.token ?? tokenStorage.getItem(TOKEN_KEY)?.replace(/[^ -~]/g, "?");
-  const response = await fetch(path, { ...options, headers: { authorization: `Bearer ${token}`, ...options.headers } });
+  const token = clerk?.token ?? tokenStorage.getItem(TOKEN_KEY);
+  const response = await fetch(path, {
+    ...options,
+    headers: { authorization: formatAuthorization(token), ...options.headers },
+  });
   if (response.status === 401 && clerk?.token) {
     if (getClerk()?.token === token) saveClerk({ name: clerk.name });
     if (!options.method || path.startsWith("/v1/drafts/")) return fetchResponse(path, options);

@@ -6,30 +6,36 @@
 
 /** @import {HistoryItem, Receipt, Status} from "./api.js" */
 import { ApiError, generateName, getClerk, getJson, MAX_PAGE_LIMIT, postJson, WRITE_TIMEOUT_MS } from "./api.js";
+import { getNodeTime, recordClocks } from "./clock.js";
+import { dateMovements, isCountedSince, MAX_UNDATED_AGE_MS } from "./counts.js";
+import { discardFigures } from "./figures.js";
 import { recordWrite } from "./receipts.js";
 import { describeNotes } from "./text.js";
 
 /**
- * @typedef {{path: string, body: Record<string, any>, description: string}} WriteRequest
+ * @typedef {{path: string, body: Record<string, any>, description: string, row?: object, figureSet?: import("./figures.js").FigureSet}} WriteRequest `row` is what `body` acts on. `figureSet` is discarded once `body` is saved.
  * @typedef {Pick<Status, "public_key" | "run_id" | "name" | "length" | "rules_version"> & {clerk?: string}} NodeState
  * @typedef {object} WriteKey
  * @property {string} key
  * @property {string} [issuedBody] The JSON for which the node has issued the key.
  * @property {string} [generatedName] The name of a task, handoff or reservation that the user has not named.
  * @typedef {{source: string, values?: object}} Derivation The values that a dialog read from the view for its input `source`.
- * @typedef {WriteRequest & WriteKey & {dialogId: string, node?: NodeState, skipsPrecheck?: boolean, derivation?: Derivation, ownKey?: string}} Attempt `node` precedes the first request. `ownKey` is sent instead of `key`.
+ * @typedef {WriteRequest & WriteKey & {dialogId: string, node?: NodeState, skipsPrecheck?: boolean, derivation?: Derivation, ownKey?: string, time?: number, isDated?: boolean}} Attempt `node` and `time` precede the first request. `ownKey` is sent instead of `key`. With `isDated`, its movements are sent with `time`.
  */
 
 const ATTEMPTS_KEY = "kumo.attempts";
 const KEY_TIMEOUT_MS = 1000;
 const RESULTS_KEY = "kumo.results";
 const LATE_ATTEMPTS_KEY = "kumo.lateAttempts";
+const UNSENT_WRITES_KEY = "kumo.unsentWrites";
 
 /** From the last status response. @type {NodeState | undefined} */
 let currentNode;
 
 /** Returns whether another member has answered than before. @param {Status} status */
-export function recordStatus({ public_key, run_id, name, length, rules_version }) {
+export function recordStatus(status) {
+  const { public_key, run_id, name, length, rules_version } = status;
+  recordClocks(status);
   const isOtherMember = public_key !== currentNode?.public_key;
   currentNode = { public_key, run_id, name, length, rules_version };
   return isOtherMember;
@@ -82,8 +88,20 @@ export function addResult(message) {
 }
 
 /** @param {string} prefix */
-function removeResults(prefix) {
+export function removeResults(prefix) {
   localStorage.setItem(RESULTS_KEY, JSON.stringify(listResults().filter((message) => !message.startsWith(prefix))));
+}
+
+/** Stores the result of the dialog `dialogId` for the case that its page ends now, or without `message` removes it. @param {string} dialogId @param {string} [message] */
+export function setUnsentWrite(dialogId, message) {
+  const messages = JSON.parse(localStorage.getItem(UNSENT_WRITES_KEY) ?? "{}");
+  localStorage.setItem(UNSENT_WRITES_KEY, JSON.stringify({ ...messages, [dialogId]: message }));
+}
+
+/** Moves the writes that an earlier page has not sent to the results. A dialog that still sends one withdraws that. */
+export function reportUnsentWrites() {
+  Object.values(JSON.parse(localStorage.getItem(UNSENT_WRITES_KEY) ?? "{}")).forEach(addResult);
+  localStorage.removeItem(UNSENT_WRITES_KEY);
 }
 
 /** Includes the notes, which may be all that distinguishes two attempts. @param {Attempt} attempt */
@@ -117,6 +135,9 @@ export function removeLateAttempt(attempt) {
 export function removeSavedOnceResult(attempt) {
   const results = listResults().filter((message) => message !== `Saved once: ${describeAttempt(attempt)}.`);
   localStorage.setItem(RESULTS_KEY, JSON.stringify(results));
+  listLateAttempts()
+    .filter((other) => describeAttempt(other) === describeAttempt(attempt))
+    .forEach(removeLateAttempt);
 }
 
 /**
@@ -220,18 +241,55 @@ export function isFinalRefusal(error) {
   return [400, 409, 413].includes(error.status) || error.code === "not_writer";
 }
 
+/** Whether the movements of `attempt` need a time. @param {Attempt} attempt */
+function isOldAttempt({ time, node }) {
+  return Boolean(time && getNodeTime() - time > MAX_UNDATED_AGE_MS && (node?.rules_version ?? 0) >= 5);
+}
+
+/**
+ * Dates the stored `attempt` if it is old, so that a count after its first request does not lose its goods again.
+ *
+ * A wiped or restored node recognizes a random key only with the same body. Such an attempt is therefore dated only if a
+ * count is known, and the second entry would then not change that row.
+ *
+ * @param {Attempt} attempt
+ */
+async function dateOldAttempt(attempt) {
+  const { body, time = 0, node, row } = attempt;
+  if (!isOldAttempt(attempt) || attempt.isDated || !dateMovements(body, time)) return;
+  await refreshCurrentNode();
+  const isKeyKnown = (attempt.issuedBody && !attempt.ownKey) || node?.run_id === currentNode?.run_id;
+  if (!isKeyKnown && !(await isCountedSince(body, time, row))) return;
+  const attempts = listAttempts().map((other) => (isSameRequest(other, attempt) ? { ...other, isDated: true } : other));
+  localStorage.setItem(ATTEMPTS_KEY, JSON.stringify(attempts));
+}
+
+/** @param {unknown} error */
+function isKeyMismatch(error) {
+  return error instanceof ApiError && error.code === "idempotency_mismatch";
+}
+
 /** Sends `attempt`, and returns false if another request has its key. @param {Attempt} attempt @param {string} dialogId The dialog that reports its own results. @returns {Promise<boolean>} */
 async function postAttempt(attempt, dialogId, isFirstRequest = false) {
   const { body, key, issuedBody } = attempt;
-  const ownKey = listAttempts().find((other) => isSameRequest(other, attempt))?.ownKey;
-  const isSuperseding = issuedBody && formatBody(JSON.parse(issuedBody)) !== formatBody(body);
+  const { ownKey, time = 0, isDated } = listAttempts().find((other) => isSameRequest(other, attempt)) ?? attempt;
+  const isEdited = (/** @type {object} */ sentBody) =>
+    issuedBody && formatBody(JSON.parse(issuedBody)) !== formatBody(sentBody);
+  const isSuperseding = isEdited(body);
+  const datedBody = (isDated || isOldAttempt({ ...attempt, time })) && dateMovements(body, time);
+  const [firstBody, secondBody] = isDated && datedBody ? [datedBody, body] : [body, datedBody];
   let response;
   try {
     const parameters = [attempt.skipsPrecheck && "precheck=false", body.entries && "bulk=true"];
     const path = [attempt.path, parameters.filter(Boolean).join("&")].filter(Boolean).join("?");
-    response = await postJson(path, body, ownKey ?? (isSuperseding ? `${key};supersede` : key));
+    const postBody = (/** @type {object} */ sentBody) =>
+      postJson(path, sentBody, ownKey ?? (isEdited(sentBody) ? `${key};supersede` : key));
+    // After a mismatch the key is in use, so the other form saves nothing. It gets a receipt if it is the saved one.
+    response = await postBody(firstBody).catch((error) =>
+      secondBody && isKeyMismatch(error) ? postBody(secondBody) : Promise.reject(error),
+    );
   } catch (error) {
-    if (error instanceof ApiError && error.code === "idempotency_mismatch") return false;
+    if (isKeyMismatch(error)) return false;
     // A node that may have lost the earlier attempt must still take new writes. The banner then reports that doubt.
     if (error instanceof ApiError && error.code === "retry_undecidable" && isSuperseding && isFirstRequest) {
       discardAttempt(attempt);
@@ -242,9 +300,10 @@ async function postAttempt(attempt, dialogId, isFirstRequest = false) {
   }
   /** @type {Receipt[]} */
   const receipts = response.items ?? [response];
-  const receipt = receipts.find(({ reason }) => reason) ?? receipts.at(-1);
+  const [receipt] = receipts;
   if (!receipt) throw new ApiError(409, { code: "already_closed", message: "the conflict is already closed" });
-  recordWrite(attempt.description, receipt, attempt.body);
+  recordWrite(attempt.description, receipts, attempt.body);
+  if (attempt.figureSet) discardFigures(attempt.figureSet);
   for (const label of ["Not saved", "No record"]) removeResults(`${label}: ${describeAttempt(attempt)}.`);
   for (const other of listAttempts()) {
     if (other.key !== attempt.key) continue;
@@ -288,8 +347,10 @@ export async function sendAttempt(attempt, ownAttempts = []) {
 async function storeAndPostAttempt(attempt, ownAttempts) {
   const storedAttempts = listAttempts();
   const isEqual = (/** @type {Attempt} */ other) => isSameRequest(other, attempt);
-  const isRetry = storedAttempts.some(isEqual);
-  if (!isRetry) localStorage.setItem(ATTEMPTS_KEY, JSON.stringify([...storedAttempts, attempt]));
+  const storedAttempt = storedAttempts.find(isEqual);
+  const isRetry = storedAttempt !== undefined;
+  if (isRetry) await dateOldAttempt(storedAttempt);
+  else localStorage.setItem(ATTEMPTS_KEY, JSON.stringify([...storedAttempts, attempt]));
   try {
     if (await postAttempt(attempt, attempt.dialogId, !isRetry)) return;
   } catch (error) {

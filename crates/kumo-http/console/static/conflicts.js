@@ -11,6 +11,7 @@ import { createHistoryRow, HISTORY_HEADINGS, openListDialog, readSubjects } from
 import { describeDetails, loadItemNames } from "./names.js";
 import { describeFailure, describeItem, describeOperation, describeReason, isolateName } from "./text.js";
 import { readBothViews } from "./views.js";
+import { RECEIPT_TYPES } from "./waybills.js";
 import { createOperationButton, createWriteButton, refreshPage } from "./writes.js";
 
 /** Each group needs a further request, so its page is this many times shorter than the others. */
@@ -75,11 +76,18 @@ function openCompetitors(conflict) {
   });
 }
 
+/** Returns the name of the shipment if `operation` returns its goods to their source. @param {Operation} operation */
+function getReturnedShipment({ type, handoff, shipment, site, from }) {
+  if (type === "handoff.cancel") return handoff;
+  return type === "shipment.receive" && site === from ? shipment : undefined;
+}
+
 /** From rules version 5 on, an acceptance can be recorded only once its cancellation is reversed. @param {Conflict} conflict @param {CompetitorPage} page */
-function createReversalButtons({ operation: { type, handoff } }, page) {
-  if (type !== "handoff.accept" || (getCurrentNode()?.rules_version ?? 0) < 5) return [];
+function createReversalButtons({ operation }, page) {
+  const isAcceptance = RECEIPT_TYPES.includes(operation.type) && !getReturnedShipment(operation);
+  if (!isAcceptance || (getCurrentNode()?.rules_version ?? 0) < 5) return [];
   const cancellation = page.items.find(
-    ({ operation }) => operation.type === "handoff.cancel" && operation.handoff === handoff,
+    (entry) => !entry.reason && getReturnedShipment(entry.operation) === (operation.handoff ?? operation.shipment),
   );
   if (!cancellation) return [];
   const title = "The goods did arrive: reverse the cancellation";

@@ -1,16 +1,18 @@
 // Orders counts and movements: it dates a slow count, and asks whether a movement preceded the last count.
 
 /** @import {Operation, Stock} from "./api.js" */
-import { getAllItems, getJson } from "./api.js";
+import { getAllItems } from "./api.js";
 import { getCurrentNode } from "./attempts.js";
+import { getNodeTime } from "./clock.js";
+import { isSameName } from "./names.js";
 import { describeItem, describeTime, isolateName } from "./text.js";
 
 /** For this long after a count, the ledger flags a movement that the count may include. */
 const RECORDING_MARGIN_MS = 13 * 60_000;
 /** A write does not wait longer for the rows. Without the question, the ledger flags a row that is in doubt. */
 const LOOKUP_TIMEOUT_MS = 2000;
-/** A count whose dialog was open for longer is dated. It is half of the delay that the ledger allows. */
-const MAX_UNDATED_COUNT_AGE_MS = 5 * 60_000;
+/** A count or a retry is dated if it was entered longer ago. It is half of the delay that the ledger allows. */
+export const MAX_UNDATED_AGE_MS = 5 * 60_000;
 /** For each type of movement, the sign of its change at the site in each field. @type {Record<string, Record<string, number>>} */
 const SITE_SIGNS = {
   "stock.receive": { site: 1 },
@@ -18,6 +20,8 @@ const SITE_SIGNS = {
   "stock.adjust": { site: 1 },
   "stock.move": { from: -1, to: 1 },
   "handoff.offer": { from: -1 },
+  "handoff.accept": { to: 1 },
+  "handoff.cancel": { from: 1 },
   "shipment.dispatch": { from: -1 },
   "shipment.receive": { site: 1 },
 };
@@ -35,16 +39,41 @@ export function setShownRows(rows) {
 
 /** @param {Stock[]} rows @param {Change} change */
 function findRow(rows, { site, item, lot }) {
-  return rows.find((row) => row.site === site && row.item === item && row.lot === lot);
+  return rows.find((row) => row.site === site && row.item === item && isSameName(row.lot, lot));
 }
 
 /** Returns at least the rows of `changes`. @param {Change[]} changes @returns {Promise<Stock[]>} */
 async function readRows(changes) {
   if (changes.every((change) => findRow(shownRows, change))) return shownRows;
+  return fetchRows(changes, AbortSignal.timeout(LOOKUP_TIMEOUT_MS)).catch(() => []);
+}
+
+/** @param {Change[]} changes @param {AbortSignal} [signal] @returns {Promise<Stock[]>} */
+async function fetchRows(changes, signal) {
   const item = changes.every((change) => change.item === changes[0].item) ? changes[0].item : "";
   const readSite = (/** @type {string} */ site) =>
-    getAllItems("/v1/stock", { site, item, instances: "true" }, AbortSignal.timeout(LOOKUP_TIMEOUT_MS)).catch(() => []);
+    getAllItems("/v1/stock", { site, item, instances: "true", emptied: "true" }, signal);
   return (await Promise.all([...new Set(changes.map(({ site }) => site))].map(readSite))).flat();
+}
+
+/** @param {Record<string, any>} body @returns {Operation[]} */
+export function listOperations(body) {
+  return body.entries ?? body.operations ?? [body];
+}
+
+/** Returns `body` with `time` on each movement that has none, or undefined if there is no such movement. @param {Record<string, any>} body @param {number} time */
+export function dateMovements(body, time) {
+  const datedBody = structuredClone(body);
+  const movements = listOperations(datedBody).filter(isUndatedMovement);
+  for (const movement of movements) movement.occurred_at = new Date(time).toISOString();
+  return movements.length > 0 ? datedBody : undefined;
+}
+
+/** Whether a row that a movement of `body` changes has been counted after `time`. @param {Record<string, any>} body @param {number} time @param {object} [row] As in `findCountQuestion`. */
+export async function isCountedSince(body, time, row) {
+  const changes = listUndatedChanges(listOperations(body), row);
+  const rows = await fetchRows(changes);
+  return changes.some((change) => Date.parse(findRow(rows, change)?.counted_at ?? "") > time);
 }
 
 /** @param {Operation} operation */
@@ -64,18 +93,24 @@ function listChanges(operation) {
   );
 }
 
+/** @param {Operation[]} operations @param {object} [row] */
+function listUndatedChanges(operations, row) {
+  return operations.filter(isUndatedMovement).flatMap((operation) => listChanges({ ...row, ...operation }));
+}
+
 /**
  * Returns a question if the last count may include one of `operations`, with the `before_count` of each answer.
  *
  * @param {Operation[]} operations
+ * @param {object} [handoff] The row with the sites and goods of an operation that only names its handoff.
  * @returns {Promise<{text: string, answers: Record<string, string[] | null>} | undefined>}
  */
-export async function findCountQuestion(operations) {
-  const changes = operations.filter(isUndatedMovement).flatMap(listChanges);
+export async function findCountQuestion(operations, handoff) {
+  const changes = listUndatedChanges(operations, handoff);
   const allRows = await readRows(changes);
   const rows = changes.map((change) => {
     const row = findRow(allRows, change);
-    const isRecent = Date.parse(row?.counted_at ?? "") > Date.now() - RECORDING_MARGIN_MS;
+    const isRecent = Date.parse(row?.counted_at ?? "") > getNodeTime() - RECORDING_MARGIN_MS;
     return isRecent || row?.count_variance === change.change ? row : undefined;
   });
   const row = rows.find((candidate, index) => {
@@ -96,9 +131,8 @@ export async function findCountQuestion(operations) {
   };
 }
 
-/** Returns when the figure was typed, by the node's clock, if its dialog has been open for long. @param {string} site @param {import("./writes.js").InputTimes} inputTimes */
-export async function findCountTime(site, { openedAt, counted = openedAt }) {
-  if ((getCurrentNode()?.rules_version ?? 0) < 5 || Date.now() - openedAt <= MAX_UNDATED_COUNT_AGE_MS) return {};
-  const { time } = await getJson("/v1/stocktake-sheet", { site });
-  return { occurred_at: new Date(Date.parse(time) - (Date.now() - counted)).toISOString() };
+/** Returns when the figure was typed, by the node's clock, if its dialog has been open for long. @param {import("./writes.js").InputTimes} inputTimes */
+export async function findCountTime({ openedAt, counted = openedAt }) {
+  if ((getCurrentNode()?.rules_version ?? 0) < 5 || Date.now() - openedAt <= MAX_UNDATED_AGE_MS) return {};
+  return { occurred_at: new Date(getNodeTime() - (Date.now() - counted)).toISOString() };
 }

@@ -1,6 +1,7 @@
 // The input fields of a write dialog.
 
 /** @import {NameKind} from "./names.js" */
+import { getLatestTime } from "./clock.js";
 import { createElement, getElement, readForm } from "./dom.js";
 import { completeItemName, trimName } from "./names.js";
 import { parseQuantity } from "./text.js";
@@ -11,7 +12,7 @@ import { parseQuantity } from "./text.js";
  * @property {string} label
  * @property {string | number} [value]
  * @property {boolean} [isOptional]
- * @property {"date" | "datetime-local" | "password"} [type]
+ * @property {"checkbox" | "date" | "datetime-local" | "password"} [type]
  * @property {number} [minimum] Makes it an integer field.
  * @property {NameKind} [nameKind] The value is completed from, and checked against, the known names.
  * @property {"site"} [filterName] The filter whose text, when the dialog opens, is the initial value.
@@ -66,9 +67,11 @@ export function createField({ name, label, value = "", isOptional = false, minim
     };
   }
   if (type) input.type = type;
+  if (type === "checkbox") return createElement("label", { className: "choice" }, input, label);
   if (type === "datetime-local") {
     input.oninput = () => {
-      const isValid = input.value === "" || new Date(input.value).getTime() <= Date.now() + MAX_CLOCK_DIFFERENCE_MS;
+      const isValid =
+        input.value === "" || new Date(input.value).getTime() <= getLatestTime() + MAX_CLOCK_DIFFERENCE_MS;
       input.setCustomValidity(isValid ? "" : "Enter a time that is not in the future.");
     };
   }
@@ -84,6 +87,10 @@ export function readFields(form, fields) {
   /** @type {Record<string, any>} */
   const values = {};
   for (const { name, minimum, nameKind, type } of fields) {
+    if (type === "checkbox") {
+      if (form.querySelector(`[name=${name}]:checked`)) values[name] = true;
+      continue;
+    }
     const text = trimName(nameKind, texts[name]);
     if (text === "") continue;
     if (type === "datetime-local") values[name] = new Date(text).toISOString();

@@ -3,6 +3,8 @@
 import { postJson } from "./api.js";
 import { getCurrentNode } from "./attempts.js";
 import { createElement } from "./dom.js";
+import { InputError } from "./fields.js";
+import { hasCatalogue, isPlausibleName, suggestNames } from "./names.js";
 import { describeTime, isolateName } from "./text.js";
 
 const LIFETIME_SECONDS = 3600;
@@ -13,8 +15,17 @@ function createCopyField(label, value) {
   return createElement("label", {}, label, input);
 }
 
+/** Asks before a device is limited to an unknown `site`. With a catalogue, the node refuses that. @param {string} site */
+async function checkSite(site) {
+  if ((await isPlausibleName("site", site)) || (await hasCatalogue("site"))) return;
+  const suggestions = suggestNames("site", site).map((name) => `“${isolateName(name)}”`);
+  const problem = `knows no site named “${isolateName(site)}”${suggestions.length > 0 ? `, but ${suggestions.join(" and ")}` : ""}`;
+  if (!confirm(`This device ${problem}. Is it a new site?`)) throw new InputError(`this device ${problem}`);
+}
+
 /** Invites a writer that is limited to its site. @param {Record<string, string>} values */
 export async function createInvitation({ name, device_site }) {
+  await checkSite(device_site);
   const sites = (getCurrentNode()?.rules_version ?? 0) >= 5 ? [device_site] : undefined;
   const request = { name, device_site, sites, roles: ["writer"], lifetime_seconds: LIFETIME_SECONDS };
   const invitation = await postJson("/v1/invitations", request);

@@ -5,6 +5,7 @@
 /** @import {PageRenderer} from "./pages.js" */
 import { getAllItems, getJson } from "./api.js";
 import { getCurrentNode } from "./attempts.js";
+import { formatEarliestUtcDate, formatUtcDate } from "./clock.js";
 import {
   addDetail,
   createActions,
@@ -23,9 +24,10 @@ import {
   NOTE_FIELD,
   QUANTITY_FIELD,
   readFields,
+  TIME_FIELD,
 } from "./fields.js";
 import { openListDialog } from "./history.js";
-import { isPlausibleName, listOwnSites, resolveItem, suggestNames } from "./names.js";
+import { isPlausibleName, isSameName, listOwnSites, resolveItem, suggestNames } from "./names.js";
 import { renderMissingWork } from "./reports.js";
 import { canAdminister } from "./signin.js";
 import {
@@ -35,7 +37,6 @@ import {
   describeOperation,
   describeProduct,
   describeTime,
-  formatUtcDate,
   isolateName,
 } from "./text.js";
 import { readBothViews } from "./views.js";
@@ -68,12 +69,17 @@ async function listUsableLots(site, item) {
     .sort((first, second) => first.expires_on.localeCompare(second.expires_on));
 }
 
+/** @param {Reservation} row */
+export function isShare({ reservation }) {
+  return reservation.startsWith(SHARE_PREFIX);
+}
+
 /** Returns this member's shares, if `rows` has a protected item. @param {Stock[]} rows @returns {Promise<Reservation[]>} */
 export async function listShares(rows) {
   const name = getCurrentNode()?.name;
   if (!name || !rows.some((row) => row.protected)) return [];
   const reservations = await getAllItems("/v1/reservations", { search: name });
-  return reservations.filter(({ reservation, holder }) => holder === name && reservation.startsWith(SHARE_PREFIX));
+  return reservations.filter((row) => row.holder === name && isShare(row));
 }
 
 /** @param {Stock} stock @param {Reservation[]} shares */
@@ -89,8 +95,8 @@ export async function checkOwnReservations(stock, quantity) {
   const rows = (await getAllItems("/v1/reservations", { site, search: item })).filter(
     (row) => row.holder === getCurrentNode()?.name && row.item === item && row.lot === lot,
   );
-  const share = rows.find(({ reservation }) => reservation.startsWith(SHARE_PREFIX));
-  const reservation = rows.find((row) => !row.reservation.startsWith(SHARE_PREFIX));
+  const share = rows.find(isShare);
+  const reservation = rows.find((row) => !isShare(row));
   if (!reservation || quantity <= (share?.quantity ?? 0)) return undefined;
   return `This device has reserved ${reservation.quantity.toLocaleString()} of these goods, which this issue does not use. To issue them, cancel and use Issue on the Reservations page.`;
 }
@@ -143,13 +149,24 @@ function describeUnknownLot({ item, lot }) {
   return `This device knows ${subject} of an item “${isolateName(item)}”.`;
 }
 
+/** @param {string} name */
+function simplifyName(name) {
+  return name.toLowerCase().replace(/^0+|[^\p{L}\p{N}]/gu, "");
+}
+
+/** Returns the other lots of `item` that differ from `lot` only in case, punctuation or leading zeros. @param {string} item @param {string} lot */
+async function listOtherSpellings(item, lot) {
+  return (await listKnownLots(item))
+    .filter((name) => !isSameName(name, lot) && simplifyName(name) === simplifyName(lot))
+    .map((name) => ({ item, lot: name }));
+}
+
 /** Returns the goods that the user may have meant, or nothing if `lot` is known. @param {string} item @param {string} lot */
 async function suggestLots(item, lot) {
   const lots = await listKnownLots(item);
-  if (lots.includes(lot)) return undefined;
+  if (lots.some((name) => isSameName(name, lot))) return undefined;
   if (lots.length === 0 && !(await isPlausibleName("item", item)))
     return suggestNames("item", item).map((name) => ({ item: name, lot }));
-  const simplifyName = (/** @type {string} */ name) => name.toLowerCase().replace(/^0+|[^\p{L}\p{N}]/gu, "");
   const similarLots = lots.filter((name) => simplifyName(name).includes(simplifyName(lot)));
   return (similarLots.length > 0 ? similarLots : lots)
     .slice(0, MAX_SUGGESTED_LOT_COUNT)
@@ -231,11 +248,12 @@ function openRecall(isAdmin, selection) {
       try {
         const { item: text, lot = "" } = readFields(form, fields);
         const item = await resolveItem(text);
-        const [recall, holds, writers, status] = await Promise.all([
+        const [recall, holds, writers, status, otherSpellings] = await Promise.all([
           getJson("/v1/reports/recall", { item, lot }, signal),
           getAllItems("/v1/holds", { item }),
           listUnsynchronizedWriters(),
           getJson("/v1/status"),
+          listOtherSpellings(item, lot),
         ]);
         const isEmpty = [recall.stock, recall.in_transit, recall.outflows].every((list) => list.length === 0);
         const suggestions = isEmpty ? await suggestLots(item, lot) : undefined;
@@ -254,8 +272,18 @@ function openRecall(isAdmin, selection) {
         );
         const action = isAdmin ? holdButton : "An admin can put this lot on hold.";
         result.replaceChildren(
-          createElement("p", {}, holds.some((hold) => hold.lot === lot) ? createWarning("on hold") : action),
+          createElement("p", {}, holds.some((hold) => isSameName(hold.lot, lot)) ? createWarning("on hold") : action),
           ...renderMissingWork(writers, status),
+          ...(!suggestions && otherSpellings.length > 0
+            ? [
+                createElement(
+                  "p",
+                  { role: "alert" },
+                  "This lot may also be recorded under another spelling, which needs its own trace and hold.",
+                ),
+                createActions(...otherSpellings.map(createSuggestion)),
+              ]
+            : []),
           ...(suggestions
             ? [
                 createElement("p", { role: "alert" }, `${warning} Check the spelling.`),
@@ -280,7 +308,7 @@ function openRecall(isAdmin, selection) {
 
 /** @param {Stock} stock */
 export function hasExpired({ expires_on: expiresOn }) {
-  return (expiresOn ?? "9999") < formatUtcDate();
+  return (expiresOn ?? "9999") < formatEarliestUtcDate();
 }
 
 /** Sends held stock to another site. The hold refuses every claim, so the dispatch is completed. @param {Stock} stock */
@@ -310,7 +338,7 @@ export function createDisposeButton(stock, ownSites) {
   const { site, item, lot, quantity } = stock;
   return createWriteButton("Dispose", {
     title: `Dispose of ${describeItem({ item, lot })} at ${isolateName(site)}`,
-    fields: [{ ...QUANTITY_FIELD, value: quantity }, NOTE_FIELD],
+    fields: [{ ...QUANTITY_FIELD, value: quantity }, NOTE_FIELD, TIME_FIELD],
     buildRequest: (values) => {
       const body = {
         type: "stock.adjust",
@@ -321,6 +349,7 @@ export function createDisposeButton(stock, ownSites) {
         // A report counts both as disposals.
         reason: hasExpired(stock) ? "expired" : "damaged",
         note: values.note,
+        occurred_at: values.occurred_at,
         completed: ownSites.includes(site),
       };
       return { path: "/v1/operations", body, description: describeOperation(body) };
@@ -371,10 +400,13 @@ export async function renderLots(query, status) {
   );
   const tableRows = rows.map(({ key, value, latest, confirmed }) => {
     const isExpired = hasExpired(value);
+    const warning = isExpired
+      ? "expired"
+      : (value.expires_on ?? "9999") < formatUtcDate() && "may have expired: check the clocks";
     const cells = [
       value.site,
       addDetail(describeItem(value), describeProduct({ ...value, expires_on: null })),
-      createElement("div", {}, `${value.expires_on} `, isExpired ? createWarning("expired") : ""),
+      createElement("div", {}, `${value.expires_on} `, warning ? createWarning(warning) : ""),
       createFigure(latest?.quantity ?? 0, confirmed?.quantity ?? 0),
       createActions(
         createButton("Trace", () => openRecall(isAdmin, value)),
@@ -390,7 +422,9 @@ export async function renderLots(query, status) {
       title: "Set the expiry date of a lot at every site",
       fields: [ITEM_FIELD, { ...LOT_FIELD, isOptional: false }, { ...EXPIRY_FIELD, isOptional: false }],
       findWarning: async ({ item, lot }) =>
-        (await listKnownLots(item)).includes(lot) ? undefined : describeUnknownLot({ item, lot }),
+        (await listKnownLots(item)).some((name) => isSameName(name, lot))
+          ? undefined
+          : describeUnknownLot({ item, lot }),
     },
   );
   const elements = [

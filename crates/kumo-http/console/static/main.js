@@ -1,9 +1,10 @@
 // Polls the node's status, and redraws the selected page when the view changes.
 
 /** @import {Status} from "./api.js" */
-import { getJson, saveToken } from "./api.js";
-import { recordStatus } from "./attempts.js";
+import { getJson, saveToken, saveTokenIfAccepted } from "./api.js";
+import { recordStatus, reportUnsentWrites } from "./attempts.js";
 import { renderCatalogue } from "./catalogue.js";
+import { formatEarliestUtcDate, formatUtcDate } from "./clock.js";
 import { renderConflicts } from "./conflicts.js";
 import { createActions, createButton, createElement, getElement, readForm, setKey } from "./dom.js";
 import { renderFleet } from "./fleet.js";
@@ -64,6 +65,8 @@ let writeCount = 0;
 let ownSite;
 /** Until the user selects a site, each page has its default. */
 let isSiteSelected = false;
+/** The token of a link, until the node has accepted or refused it. @type {string | null} */
+let linkToken = null;
 
 /**
  * Returns a function that runs `task` one call at a time, so that an old response never replaces a
@@ -171,6 +174,8 @@ const refreshPage = serializeCalls(async () => {
     status.quorum,
     getAccounts(),
     writeCount,
+    formatEarliestUtcDate(),
+    formatUtcDate(),
   ]);
   // The fleet changes independently of the view.
   const isCurrent =
@@ -216,9 +221,9 @@ const refreshStatus = serializeCalls(async () => {
   const staleTimer = setTimeout(() => redrawPage(() => showStatusFailure(null)), STALE_STATUS_TIMEOUT_MS);
   try {
     /** @type {[Status, unknown]} */
-    const [response] = await Promise.all([getJson("/v1/status"), refreshAccounts()]).finally(() =>
-      clearTimeout(staleTimer),
-    );
+    const [response] = await adoptLinkToken()
+      .then(() => Promise.all([getJson("/v1/status"), refreshAccounts()]))
+      .finally(() => clearTimeout(staleTimer));
     status = response;
     if (recordStatus(response)) showAttempts();
     await redrawPage(() => showStatus(response));
@@ -236,8 +241,16 @@ function refreshAll() {
 function consumeLinkToken() {
   const token = new URLSearchParams(location.hash.slice(1)).get("token");
   if (token === null) return;
-  saveToken(token);
+  linkToken = token;
   history.replaceState(null, "", location.pathname);
+}
+
+/** A link from the browser's history may have ended, and must not replace a valid token. */
+async function adoptLinkToken() {
+  const token = linkToken;
+  if (token === null) return;
+  await saveTokenIfAccepted(token);
+  if (linkToken === token) linkToken = null;
 }
 
 /** Does not wait for the page, so that a slow list never delays the status. */
@@ -269,5 +282,6 @@ setWriteListener(() => {
   writeCount++;
   return refreshAll();
 });
+reportUnsentWrites();
 consumeLinkToken();
 pollStatus();

@@ -5,9 +5,8 @@
 import { getAllItems, readOperation } from "./api.js";
 import { InputError, NOTE_FIELD } from "./fields.js";
 import { describeItem, isolateName } from "./text.js";
+import { RECEIPT_TYPES } from "./waybills.js";
 import { createWriteButton } from "./writes.js";
-
-const RECEIPT_TYPES = ["handoff.accept", "shipment.receive"];
 
 /** Returns the only entry of `receipt`, with its time and its amended quantity. @param {Handoff} receipt */
 async function findReceiptEntry({ handoff, to, item, lot }) {

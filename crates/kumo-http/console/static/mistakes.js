@@ -1,7 +1,7 @@
 // Reverses or amends an entry from its line on a stock card.
 
 /** @import {CardLine} from "./history.js" */
-/** @import {Operation, Stock} from "./api.js" */
+/** @import {Handoff, Operation, Stock} from "./api.js" */
 import { getAllItems, postDraft, readOperation } from "./api.js";
 import { getCurrentNode } from "./attempts.js";
 import { isCountLine } from "./card_order.js";
@@ -13,6 +13,8 @@ import { createWriteButton } from "./writes.js";
 
 const MOVEMENT_PATTERN = /^(stock\.(receive|issue|move|adjust)|handoff\..*|shipment\.(dispatch|receive))$/;
 const REASON_FIELD = { ...NOTE_FIELD, label: "Reason" };
+/** @type {import("./fields.js").Field} */
+const PARTIAL_FIELD = { name: "partial", label: "The missing goods will follow", isOptional: true, type: "checkbox" };
 
 /**
  * @typedef {{site: string, item: string, lines: CardLine[]}} Card
@@ -71,6 +73,20 @@ async function checkReservation(operation, line, { site, item }, quantity) {
   return isRestored ? undefined : `${quantity} come back as unreserved stock. Reserve them again if you need them.`;
 }
 
+/** Returns a question if `operation` is a dispatch whose goods are no longer all in transit. @param {Operation} operation */
+async function checkReceivedDispatch(operation) {
+  const { type, from, to } = operation;
+  if (!["shipment.dispatch", "handoff.offer"].includes(type)) return undefined;
+  /** @type {Handoff[]} */
+  const rows = (await getAllItems("/v1/handoffs", { site: from })).filter(
+    (row) => row.handoff === (operation.shipment ?? operation.handoff) && row.to === to,
+  );
+  const isInTransit = (/** @type {Handoff} */ { item, lot = "", quantity }) =>
+    rows.some((row) => row.item === item && row.lot === lot && row.quantity >= quantity);
+  if ((operation.lines ?? [operation]).every(isInTransit)) return undefined;
+  return `These goods are not all in transit. If they have been received at ${isolateName(to)} or returned, they count twice until you reverse that entry too.`;
+}
+
 /**
  * Returns a question about the side effects of a correction of `line`.
  *
@@ -90,6 +106,7 @@ async function checkCorrection(line, card, amendedQuantity) {
   const parts = operation.lines ?? operation.observed_lots ?? operation.operations ?? [];
   const questions = [
     isReversal && parts.length > 1 && `This reverses every movement of the entry: ${describeOperation(operation)}.`,
+    isReversal && (await checkReceivedDispatch(operation)),
     await checkShortfall(inflows, line.time, card),
     await checkReservation(operation, line, card, quantity),
   ];
@@ -103,9 +120,13 @@ export function createMistakeActions(line, card, onSaved) {
   const subject = `${Math.abs(change)} × ${describeItem({ item, lot })} of ${describeTime(time)}`;
   const amendButton = createWriteButton("Amend", {
     title: `Amend the entry for ${subject}`,
-    fields: [{ ...QUANTITY_FIELD, label: "Right quantity", minimum: 0 }, REASON_FIELD],
-    completeValues: async ({ quantity }) => ({
-      batch: (await postDraft("amendment", JSON.stringify({ id, site, item, lot, quantity }))).operation,
+    fields: [
+      { ...QUANTITY_FIELD, label: "Right quantity", minimum: 0 },
+      REASON_FIELD,
+      ...(type === "shipment.receive" ? [PARTIAL_FIELD] : []),
+    ],
+    completeValues: async ({ quantity, partial }) => ({
+      batch: (await postDraft("amendment", JSON.stringify({ id, site, item, lot, quantity, partial }))).operation,
     }),
     buildRequest: ({ batch, quantity, note }) => ({
       path: "/v1/operations",

@@ -48,6 +48,18 @@ export function isKnownName(kind, name) {
   return knownNames[kind].includes(name.normalize());
 }
 
+/** Whether the node stores both texts as one name. @param {string} first @param {string} second */
+export function isSameName(first, second) {
+  const cleanName = (/** @type {string} */ name) =>
+    name
+      .replace(/\p{White_Space}/gu, " ")
+      .replace(/[\p{Cc}\p{Default_Ignorable_Code_Point}]/gu, "")
+      .replace(/ +/g, " ")
+      .trim()
+      .normalize();
+  return first === second || cleanName(first) === cleanName(second);
+}
+
 /** Trims `text`, unless it is a stored name with its spaces. @param {NameKind | undefined} kind @param {string} text */
 export function trimName(kind, text) {
   return kind && isKnownName(kind, text) && text !== text.trim() ? text : text.trim();

@@ -3,6 +3,7 @@
 import { getAllItems, getJson, MAX_PAGE_LIMIT } from "./api.js";
 /** @import {Handoff, Reservation, Shipment, Status, Stock, Task} from "./api.js" */
 /** @import {Field} from "./fields.js" */
+import { formatEarliestUtcDate } from "./clock.js";
 import { findCountTime, setShownRows } from "./counts.js";
 import {
   addDetail,
@@ -33,20 +34,25 @@ import {
   createReturnButton,
   findShare,
   hasExpired,
+  isShare,
   listShares,
   proposeLots,
 } from "./lots.js";
 import { createReplacementButton } from "./matches.js";
-import { listOwnSites, setKnownNames } from "./names.js";
+import { isSameName, listOwnSites, setKnownNames } from "./names.js";
 import { createReceiveButton } from "./receiving.js";
 import { canAdminister } from "./signin.js";
-import { describeItem, describeOperation, describeProduct, describeTime, formatUtcDate, isolateName } from "./text.js";
+import { describeItem, describeOperation, describeProduct, describeTime, isolateName } from "./text.js";
 import { loadMissingViews, readBothViews } from "./views.js";
 import {
+  addNamedShipments,
+  addPaperNumber,
   canJoinReceipt,
   canReplaceReceipt,
+  checkEarlierReceipts,
   checkEarlyReceipts,
   checkOpenHandoffs,
+  checkWaybillNumber,
   isStrayReceipt,
 } from "./waybills.js";
 import { createOperationButton, createWriteButton } from "./writes.js";
@@ -100,7 +106,7 @@ function createStockActions(stock, latest, ownSites) {
       { type: "stock.issue", site, ...goods },
       {
         title: `Issue ${subject}`,
-        fields: [QUANTITY_FIELD, NOTE_FIELD, TIME_FIELD],
+        fields: [QUANTITY_FIELD, NOTE_FIELD],
         findWarning: async ({ quantity }) =>
           [await checkOwnReservations(stock, quantity), await checkExpiryOrder(stock)].filter(Boolean).join(" ") ||
           undefined,
@@ -109,7 +115,7 @@ function createStockActions(stock, latest, ownSites) {
     createOperationButton(
       "Move",
       { type: "stock.move", from: site, ...goods },
-      { title: `Move ${subject}`, fields: [...TRANSFER_FIELDS, NOTE_FIELD, TIME_FIELD] },
+      { title: `Move ${subject}`, fields: [...TRANSFER_FIELDS, NOTE_FIELD] },
     ),
     createOperationButton(
       "Reserve",
@@ -125,8 +131,9 @@ function createStockActions(stock, latest, ownSites) {
       { type: "handoff.offer", from: site, ...goods },
       {
         title: `Send ${subject}, to be accepted on arrival`,
-        fields: [...TRANSFER_FIELDS, { name: "handoff", label: "Waybill", isOptional: true }, NOTE_FIELD, TIME_FIELD],
+        fields: [...TRANSFER_FIELDS, { name: "handoff", label: "Waybill", isOptional: true }, NOTE_FIELD],
         generatedField: "handoff",
+        findWarning: ({ handoff }) => checkWaybillNumber({ from: site, waybill: handoff }, handoff),
       },
     ),
   ];
@@ -136,7 +143,7 @@ function createStockActions(stock, latest, ownSites) {
     {
       title: `Count ${subject}: ${shownQuantity.toLocaleString()} in the ledger`,
       fields: [{ name: "counted", label: "Counted quantity", minimum: 0 }, NOTE_FIELD],
-      completeValues: (_, inputTimes) => findCountTime(site, inputTimes),
+      completeValues: (_, inputTimes) => findCountTime(inputTimes),
     },
   );
   return createActions(
@@ -168,12 +175,14 @@ function createReceiveStockButton(isAdmin) {
       findWarning: async ({ item, lot, expires_on: expiresOn }) => {
         if (expiresOn && !lot) throw new InputError("an expiry date needs a lot");
         const storedDate =
-          isAdmin && expiresOn && (await getAllItems("/v1/lots", { item })).find((row) => row.lot === lot)?.expires_on;
+          isAdmin &&
+          expiresOn &&
+          (await getAllItems("/v1/lots", { item })).find((row) => isSameName(row.lot, lot))?.expires_on;
         if (storedDate && storedDate !== expiresOn)
           throw new InputError(
             `lot ${isolateName(lot)} expires on ${storedDate}; correct the date, or change it for every site under Lots`,
           );
-        return expiresOn < formatUtcDate() ? `The lot has already expired, on ${expiresOn}.` : undefined;
+        return expiresOn < formatEarliestUtcDate() ? `The lot has already expired, on ${expiresOn}.` : undefined;
       },
       buildRequest: ({ expires_on: expiresOn, ...values }) => {
         const receipt = { type: "stock.receive", ...values };
@@ -300,10 +309,20 @@ function createReservationActions(row, status) {
     { type: "stock.issue", reservation, instance, site, item, lot },
     {
       title: `Issue reserved ${describeItem(row)} at ${isolateName(site)}`,
-      fields: [QUANTITY_FIELD, NOTE_FIELD, TIME_FIELD],
+      fields: [QUANTITY_FIELD, NOTE_FIELD],
     },
   );
-  const releaseButton = createOperationButton("Release", { type: "stock.release", reservation, instance }, { row });
+  const releaseButton = createOperationButton(
+    "Release",
+    { type: "stock.release", reservation, instance },
+    {
+      row,
+      findWarning: async () =>
+        isShare(row)
+          ? `This is a share of protected stock. Without it, ${isolateName(row.holder)} cannot issue these goods until a hub has refilled it.`
+          : undefined,
+    },
+  );
   return createActions(isOwn ? issueButton : "", releaseButton);
 }
 
@@ -314,7 +333,13 @@ export async function renderReservations(query, status) {
     row.instance,
   ]);
   const tableRows = rows.map(({ key, value, latest, confirmed }) => {
-    const isGuaranteed = latest?.holder === status.name && confirmed && !latest?.shortfall && !confirmed.shortfall;
+    const isGuaranteed =
+      latest?.holder === status.name &&
+      confirmed &&
+      // A tentative amendment or reversal gets its goods back only if they are still on hand after the merge.
+      latest.quantity <= confirmed.quantity &&
+      !latest.shortfall &&
+      !confirmed.shortfall;
     const figure = createFigure(
       latest?.quantity ?? 0,
       confirmed?.quantity ?? 0,
@@ -370,14 +395,14 @@ function createHandoffActions(row, strayReceipts) {
       ),
     ...strayReceipts
       .filter((receipt) => canReplaceReceipt(receipt, row))
-      .map((receipt) => createReplacementButton(receipt, row)),
+      .map((receipt) => createReplacementButton(receipt, row, "", row.waybill)),
   );
 }
 
 /** @param {string} path @param {import("./api.js").Query} query @param {(row: Handoff) => Node | string} createRowActions @param {Handoff[]} earlyReceipts @param {Shipment[]} shipments They have the paper numbers. */
 async function readHandoffRows(path, query, createRowActions, earlyReceipts = [], shipments = []) {
-  const describeWaybill = (/** @type {Handoff} */ { handoff }) => {
-    const waybill = shipments.find(({ shipment }) => shipment === handoff)?.waybill;
+  const describeWaybill = (/** @type {Handoff} */ row) => {
+    const { waybill, handoff } = addPaperNumber(row, shipments);
     return `Waybill ${waybill ? `${isolateName(waybill)} · ` : ""}${isolateName(handoff)}`;
   };
   const getKey = (/** @type {Handoff} */ row) => [row.handoff];
@@ -397,10 +422,12 @@ async function readHandoffRows(path, query, createRowActions, earlyReceipts = []
         "div",
         {},
         addDetail(describeItem(value), describeWaybill(value)),
-        earlyReceipts.some((receipt) => isStrayReceipt(receipt, value)) ? createWarning("may be accepted already") : "",
+        earlyReceipts.some((receipt) => isStrayReceipt(receipt, addPaperNumber(value, shipments)))
+          ? createWarning("may be accepted already")
+          : "",
       ),
       createFigure(latest?.quantity ?? 0, confirmed?.quantity ?? 0, confirmed ? undefined : "tentative"),
-      latest ? createRowActions(latest) : "",
+      latest ? createRowActions(addPaperNumber(latest, shipments)) : "",
     ],
   }));
   return { tableRows, next, latestRows: rows.flatMap(({ latest }) => latest ?? []) };
@@ -409,11 +436,12 @@ async function readHandoffRows(path, query, createRowActions, earlyReceipts = []
 /** @type {PageRenderer} */
 export async function renderHandoffs(query, status) {
   const earlyReceipts = await readHandoffRows("/v1/early-receipts", { limit: MAX_PAGE_LIMIT }, () => "");
+  const receipts = await addNamedShipments(earlyReceipts.latestRows);
   const { tableRows, next } = await readHandoffRows(
     "/v1/handoffs",
     { ...query, instances: "true" },
-    (row) => createHandoffActions(row, (status.rules_version ?? 0) < 5 ? [] : earlyReceipts.latestRows),
-    earlyReceipts.latestRows,
+    (row) => createHandoffActions(row, (status.rules_version ?? 0) < 5 ? [] : receipts),
+    receipts,
     (await getJson("/v1/shipments", query)).items,
   );
   const acceptButton = createOperationButton(
@@ -429,7 +457,7 @@ export async function renderHandoffs(query, status) {
         LOT_FIELD,
         { ...QUANTITY_FIELD, label: "Quantity that arrived", minimum: 0 },
       ],
-      findWarning: checkOpenHandoffs,
+      findWarning: async (receipt) => (await checkOpenHandoffs(receipt)) ?? checkEarlierReceipts(receipt),
       className: "primary",
     },
   );

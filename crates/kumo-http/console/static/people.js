@@ -57,7 +57,7 @@ function createInviteButton() {
   return createAccountButton(
     "Invite a device",
     "The device joins as a writer of that site only. A tablet scans the invitation with its camera app.",
-    [NAME_FIELD, { name: "device_site", label: "Site of the device" }],
+    [NAME_FIELD, { name: "device_site", label: "Site of the device", nameKind: "site" }],
     createInvitation,
   );
 }

@@ -78,6 +78,8 @@ class ReceiptEditor {
   #expiryOperations = [];
   /** @type {Shipment["lines"]} */
   #printedLines = [];
+  /** @type {string | undefined} */
+  #waybill;
 
   /** @param {string} [shipment] */
   constructor(shipment) {
@@ -125,6 +127,7 @@ class ReceiptEditor {
     this.#operation = operation;
     this.#expiryOperations = expiryOperations;
     this.#printedLines = printedLines;
+    this.#waybill = waybill ?? undefined;
     if (!operation)
       return this.#status.replaceChildren(`The waybill has more codes. Scan number ${missingNumbers.join(", ")}.`);
     const [label, from, to] = [waybill ?? operation.shipment, operation.from, operation.to].map((name) =>
@@ -161,7 +164,13 @@ class ReceiptEditor {
       }))
       .filter(({ expected, quantity }) => expected > 0 || quantity > 0);
     if (lines.length === 0) throw new InputError("nothing has arrived");
-    return { ...this.#operation, lines, expiryOperations: this.#expiryOperations, printedLines: this.#printedLines };
+    return {
+      ...this.#operation,
+      lines,
+      expiryOperations: this.#expiryOperations,
+      printedLines: this.#printedLines,
+      waybill: this.#waybill,
+    };
   }
 }
 
@@ -188,7 +197,7 @@ export function createReceiveButton(label, ownSites, shipment) {
       title: "Receive a waybill",
       fields: [NOTE_FIELD, TIME_FIELD],
       createEditor: () => new ReceiptEditor(shipment),
-      buildRequest: ({ expiryOperations, printedLines: _, ...receipt }) => ({
+      buildRequest: ({ expiryOperations, printedLines: _, waybill: _waybill, ...receipt }) => ({
         path: "/v1/operations",
         body: expiryOperations.length > 0 ? { entries: [receipt, ...expiryOperations] } : receipt,
         description: describeOperation(/** @type {Operation} */ (receipt)),

@@ -2,7 +2,7 @@
 
 import { addDetail, createButton, createElement, readForm } from "./dom.js";
 import { createField, InputError, ITEM_FIELD, LOT_FIELD } from "./fields.js";
-import { isBarcode, isPlausibleName, MIN_BARCODE_LENGTH, resolveItem } from "./names.js";
+import { isBarcode, isPlausibleName, isSameName, MIN_BARCODE_LENGTH, resolveItem } from "./names.js";
 import { describeFailure, describeItem, describeProduct, isolateName, parseQuantity } from "./text.js";
 
 /**
@@ -22,7 +22,8 @@ import { describeFailure, describeItem, describeProduct, isolateName, parseQuant
  * @property {[string, string]} headings Those of the reference and of the field.
  * @property {(difference: number) => string} describeDifference
  * @property {boolean} [allowsNewLines]
- * @property {(line: SheetLine) => void} [onInput]
+ * @property {(line: SheetLine) => void} [onInput] Completes a line whose figure the user has typed.
+ * @property {(line: SheetLine) => void} [onChange] Follows `onInput`, and the restoration of a figure.
  */
 
 const PAGE_LINE_COUNT = 200;
@@ -51,6 +52,8 @@ export class QuantitySheet {
   /** @type {SheetLine[]} */
   lines = [];
   #options;
+  /** For each quantity field, restores its line as it was with the given text. @type {WeakMap<Element, (text: string) => void>} */
+  #restorers = new WeakMap();
 
   /** @param {SheetOptions} options */
   constructor(options) {
@@ -121,18 +124,30 @@ export class QuantitySheet {
       remark.textContent =
         line.text && (Number.isNaN(difference) ? "not a whole number" : this.#options.describeDifference(difference));
     };
+    /** The states of `line` since its field got the focus. A scanner's keystrokes must not change the time of a figure. */
+    let states = [{ ...line }];
+    const reportChange = () => {
+      this.#options.onChange?.(line);
+      updateRemark();
+      this.#updateSummary();
+    };
     input.onfocus = () => input.select();
     input.oninput = () => {
       line.text = input.value.trim();
       this.#options.onInput?.(line);
-      updateRemark();
-      this.#updateSummary();
+      states.push({ ...line });
+      reportChange();
     };
+    this.#restorers.set(input, (text) => {
+      Object.assign(line, text ? (states.filter((state) => state.text === text).pop() ?? { text }) : states[0]);
+      input.value = line.text;
+      reportChange();
+    });
     updateRemark();
     const cells = [addDetail(describeItem(line), describeProduct(line)), reference, input];
     const row = createElement("tr", {}, ...cells.map((cell) => createElement("td", {}, cell)), remark);
     row.addEventListener("focusin", () => {
-      input.defaultValue = input.value;
+      states = [{ ...line }];
     });
     return row;
   }
@@ -161,8 +176,7 @@ export class QuantitySheet {
       (line) => line.barcode && line.barcode.length >= MIN_BARCODE_LENGTH && input.value.endsWith(line.barcode),
     )?.barcode;
     if (!barcode) return false;
-    input.value = input.value.slice(0, -barcode.length) || input.defaultValue;
-    input.dispatchEvent(new Event("input"));
+    this.#restorers.get(input)?.(input.value.slice(0, -barcode.length).trim());
     this.#search.value = barcode;
     this.#showLines();
     return true;
@@ -179,7 +193,7 @@ export class QuantitySheet {
       const [item, lot] = [await resolveItem(itemInput.value.trim()), lotInput.value.trim()];
       if (!this.lines.some((line) => line.item === item) && !(item && (await isPlausibleName("item", item))))
         throw new InputError(`this device knows no item named “${isolateName(item)}”`);
-      const line = this.lines.find((other) => other.item === item && other.lot === lot) ?? {
+      const line = this.lines.find((other) => other.item === item && isSameName(other.lot, lot)) ?? {
         item,
         lot,
         text: "",

@@ -22,7 +22,14 @@ import { createReceiveButton } from "./receiving.js";
 import { QuantitySheet } from "./sheet.js";
 import { describeFailure, describeLines, describeOperation, isolateName } from "./text.js";
 import { readBothViews } from "./views.js";
-import { canJoinReceipt, canReplaceReceipt, checkEarlyReceipts, checkWaybillNumber, listHandoffs } from "./waybills.js";
+import {
+  addNamedShipments,
+  canJoinReceipt,
+  canReplaceReceipt,
+  checkEarlyReceipts,
+  checkWaybillNumber,
+  listHandoffs,
+} from "./waybills.js";
 import { createOperationButton, createWriteButton } from "./writes.js";
 
 /** @param {string} shipment */
@@ -186,7 +193,7 @@ export async function renderShipments(query, status) {
   );
   /** @type {Map<string, Handoff[]>} */
   const receipts = new Map();
-  for (const line of await getAllItems("/v1/early-receipts"))
+  for (const line of await addNamedShipments(await getAllItems("/v1/early-receipts")))
     receipts.set(line.handoff, [...(receipts.get(line.handoff) ?? []), line]);
   const tableRows = rows.map((row) => {
     const { shipment, waybill, from, to, lines } = row.value;

@@ -2,10 +2,13 @@
 
 /** @import {Operation} from "./api.js" */
 /** @import {PageRenderer} from "./pages.js" */
+/** @import {FigureSet} from "./figures.js" */
 /** @import {SheetLine} from "./sheet.js" */
 import { downloadFile, getJson, postDraft } from "./api.js";
+import { getNodeTime } from "./clock.js";
 import { addDetail, createActions, createButton, createElement, createTable } from "./dom.js";
 import { InputError, NOTE_FIELD } from "./fields.js";
+import { createFigureSet, discardFigures, readStoredLines, storeLine } from "./figures.js";
 import { openFileDialog, renderWarnings } from "./files.js";
 import { showPageFailure } from "./header.js";
 import { openListDialog } from "./history.js";
@@ -47,8 +50,8 @@ function renderVariances(draft) {
   ];
 }
 
-/** Each count is its own entry, so that a concurrent count of one lot rejects no other. @param {StocktakeDraft} draft @param {() => void} [onSaved] */
-function openReview(draft, onSaved) {
+/** Each count is its own entry, so that a concurrent count of one lot rejects no other. @param {StocktakeDraft} draft @param {FigureSet} [figureSet] @param {() => void} [onSaved] */
+function openReview(draft, figureSet, onSaved) {
   const readValues = () => {
     if (draft.operations.length === 0) throw new InputError("no count is left to save");
     return {};
@@ -61,6 +64,7 @@ function openReview(draft, onSaved) {
       path: "/v1/operations",
       body: { entries: draft.operations.map((operation) => ({ ...values, ...operation })) },
       description: `Count ${draft.lines.length} ${draft.lines.length === 1 ? "lot" : "lots"} at ${isolateName(draft.site)}`,
+      figureSet,
     }),
     onSaved,
   });
@@ -81,22 +85,13 @@ function formatCounts(sheet) {
   );
 }
 
-/** The browser keeps the figures until they are saved, since a stocktake takes hours. @param {string} site */
+/** @param {string} site */
 function openSheet(site) {
   return openListDialog(
     `Stocktake of ${isolateName(site)}`,
     "The sheet is not available",
     async (container, signal) => {
-      const storageKey = `kumo.stocktake.${site}`;
-      // Other tabs write the same key, so each change starts from the stored lines.
-      const readStoredLines = () => /** @type {SheetLine[]} */ (JSON.parse(localStorage.getItem(storageKey) ?? "[]"));
-      const storeLines = (/** @type {SheetLine[]} */ lines) =>
-        lines.length > 0
-          ? localStorage.setItem(storageKey, JSON.stringify(lines))
-          : localStorage.removeItem(storageKey);
-      const { items, time } = await getJson("/v1/stocktake-sheet", { site }, signal);
-      // The node compares the times with its own clock.
-      const clockOffsetMs = Date.parse(time) - Date.now();
+      const { items } = await getJson("/v1/stocktake-sheet", { site }, signal);
       const sheet = new QuantitySheet({
         headings: ["Ledger", "Counted"],
         describeDifference: (difference) => (difference ? describeChange(difference) : ""),
@@ -105,22 +100,20 @@ function openSheet(site) {
           // A figure that is entered again belongs to the present sheet.
           const row = items.find((/** @type {SheetLine} */ { item, lot }) => item === line.item && lot === line.lot);
           Object.assign(line, { stamp: row?.stamp, reference: row?.ledger ?? 0 });
-          line.countedAt = new Date(Date.now() + clockOffsetMs).toISOString();
-          const otherLines = readStoredLines().filter(({ item, lot }) => item !== line.item || lot !== line.lot);
-          storeLines(line.text === "" ? otherLines : [...otherLines, line]);
+          line.countedAt = new Date(getNodeTime()).toISOString();
         },
+        onChange: (line) => storeLine(site, line),
       });
-      const storedLines = readStoredLines();
+      const storedLines = readStoredLines(site);
       const lines = [
         ...items.map((/** @type {any} */ line) => ({ ...line, reference: line.ledger, text: "" })),
         ...storedLines,
       ];
       sheet.setLines([...new Map(lines.map((line) => [JSON.stringify([line.item, line.lot]), line])).values()]);
+      const closeSheet = () => container.closest("dialog")?.close();
       const discardSheet = () => {
-        const formatFigure = (/** @type {SheetLine} */ { item, lot, text }) => JSON.stringify([item, lot, text]);
-        const ownFigures = new Set(sheet.lines.map(formatFigure));
-        storeLines(readStoredLines().filter((line) => !ownFigures.has(formatFigure(line))));
-        container.closest("dialog")?.close();
+        discardFigures(createFigureSet(site, sheet.lines));
+        closeSheet();
       };
       const alert = createElement("p", { role: "alert" });
       const reviewButton = createButton(
@@ -129,9 +122,9 @@ function openSheet(site) {
           reviewButton.disabled = true;
           try {
             alert.textContent = "";
-            const counts = formatCounts(sheet);
+            const [counts, figureSet] = [formatCounts(sheet), createFigureSet(site, sheet.lines)];
             await checkScannedQuantities(sheet.readQuantities());
-            openReview(await postDraft("stocktake", counts, { site }), discardSheet);
+            openReview(await postDraft("stocktake", counts, { site }), figureSet, closeSheet);
           } catch (error) {
             alert.textContent = `The review is not available: ${describeFailure(error)}.`;
           }

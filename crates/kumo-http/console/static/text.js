@@ -2,6 +2,7 @@
 
 /** @import {Operation} from "./api.js" */
 import { ApiError } from "./api.js";
+import { formatEarliestUtcDate, formatUtcDate } from "./clock.js";
 
 const BIDIRECTIONAL_PATTERN = /[\u0590-\u08ff\ufb1d-\ufefc\u{1e800}-\u{1efff}\p{Bidi_Control}]/u;
 /** Matches the results of `generateName`, which tell a reader nothing. */
@@ -76,6 +77,8 @@ export function describeReason(reason, operation = {}, message = reason) {
     return "the item is protected, and its quantity is in doubt; count it first";
   if (reason === "not_owner" && / is protected/.test(fallback))
     return "the item is protected, and this device's share is too small; wait for a refill, or ask an admin";
+  if (reason === "not_owner" && type === "stock.reserve")
+    return "the item is protected, so only the site's escrow owner can reserve it";
   return REASONS[reason] ?? fallback;
 }
 
@@ -92,15 +95,16 @@ export function describeItem({ item, lot }) {
 
 /** What the catalogue and the lot add to a row. @param {{item: string, name?: string | null, unit?: string | null, expires_on?: string | null, held?: boolean}} row */
 export function describeProduct({ item, name, unit, expires_on: expiresOn, held }) {
-  const expiry = expiresOn && `${expiresOn < formatUtcDate() ? "Expired" : "Expires"} on ${expiresOn}`;
+  const expiry = expiresOn && describeExpiry(expiresOn);
   return [name !== item && name, unit, expiry, held && "On hold"]
     .flatMap((text) => (text ? isolateName(text) : []))
     .join(" · ");
 }
 
-/** Returns the day `dayOffset` days from now. The ledger's expiry dates are in UTC. */
-export function formatUtcDate(dayOffset = 0) {
-  return new Date(Date.now() + dayOffset * 86_400_000).toISOString().slice(0, 10);
+/** @param {string} expiresOn */
+function describeExpiry(expiresOn) {
+  if (expiresOn < formatEarliestUtcDate()) return `Expired on ${expiresOn}`;
+  return `${expiresOn < formatUtcDate() ? "May have expired" : "Expires"} on ${expiresOn}`;
 }
 
 /** @param {number} change */

@@ -1,14 +1,18 @@
 // Detects an early receipt and an open handoff that may be one shipment. The ledger matches only equal names.
 
 /** @import {Handoff, HistoryItem, Shipment} from "./api.js" */
-import { getAllItems, getJson } from "./api.js";
+/** @import {CardLine} from "./history.js" */
+import { getAllItems, getJson, readOperation } from "./api.js";
 import { getCurrentNode } from "./attempts.js";
-import { describeItem, describeLines, isolateName } from "./text.js";
+import { describeItem, describeLines, describeTime, isolateName } from "./text.js";
 
 const CODE_PATTERN = /^KS(-\w{4}){3}$/;
 /** The view forgets the number of a received waybill, so this many of the device's last entries are searched. */
 const SEARCHED_ENTRY_COUNT = 1000;
 const SEARCH_TIMEOUT_MS = 2000;
+/** An unlisted waybill is compared with this many of the last receipts of its item from its source. */
+const COMPARED_RECEIPT_COUNT = 10;
+export const RECEIPT_TYPES = ["handoff.accept", "shipment.receive"];
 const CONTENT_FIELDS = /** @type {const} */ (["from", "to", "item", "lot"]);
 
 /** Removes the alias number that a correction may append. @param {Handoff} row */
@@ -21,9 +25,16 @@ function foldText(text) {
   return text.toLowerCase().replace(/[^\p{L}\p{N}]/gu, "");
 }
 
-/** @param {Handoff} row */
-function foldName(row) {
-  return foldText(getBaseName(row));
+/** Whether the rows share a name or a paper number. @param {Handoff} first @param {Handoff} second */
+function hasSameNumber(first, second) {
+  const listNumbers = (/** @type {Handoff} */ row) =>
+    [getBaseName(row), ...(row.waybill ? [row.waybill] : [])].map(foldText);
+  return listNumbers(first).some((number) => listNumbers(second).includes(number));
+}
+
+/** @param {Handoff} row @param {Shipment[]} shipments @returns {Handoff} */
+export function addPaperNumber(row, shipments) {
+  return { ...row, waybill: shipments.find(({ shipment }) => shipment === row.handoff)?.waybill };
 }
 
 /** @param {Handoff} first @param {Handoff} second */
@@ -37,12 +48,26 @@ export function isSimilarShipment(first, second) {
     (name) => foldText(first[name] ?? "") !== foldText(second[name] ?? ""),
   ).length;
   // The quantities are not compared, since goods may be lost in transit.
-  return differenceCount <= (foldName(first) === foldName(second) ? 2 : 0);
+  return differenceCount <= (hasSameNumber(first, second) ? 2 : 0);
+}
+
+/** Adds to each of the early `receipts` the names of the open shipments that have its number. @param {Handoff[]} receipts @returns {Promise<Handoff[]>} */
+export async function addNamedShipments(receipts) {
+  /** @type {Shipment[]} */
+  const shipments = receipts.length > 0 ? await getAllItems("/v1/shipments") : [];
+  const handoffs = shipments.flatMap(listHandoffs);
+  return receipts.map((receipt) => ({
+    ...receipt,
+    namedShipments: handoffs
+      .filter((row) => hasSameNumber(row, receipt) && isSimilarShipment(row, receipt))
+      .map(({ handoff }) => handoff),
+  }));
 }
 
 /** The check digits of a code exclude a typo, so its receipt belongs to no other shipment. @param {Handoff} receipt @param {Handoff} handoff */
 export function isStrayReceipt(receipt, handoff) {
   if (CODE_PATTERN.test(receipt.handoff) && receipt.handoff !== handoff.handoff) return false;
+  if (receipt.namedShipments?.length && !receipt.namedShipments.includes(handoff.handoff)) return false;
   return isSimilarShipment(receipt, handoff);
 }
 
@@ -65,13 +90,13 @@ export function canReplaceReceipt(receipt, handoff) {
 
 /** @param {Handoff} row */
 function describeShipment(row) {
-  const [waybill, from, to] = [row.handoff, row.from, row.to].map((name) => isolateName(name));
+  const [waybill, from, to] = [row.waybill ?? row.handoff, row.from, row.to].map((name) => isolateName(name));
   return `Waybill ${waybill}, with ${row.quantity} × ${describeItem(row)} from ${from} to ${to},`;
 }
 
 /** @param {Shipment} shipment @returns {Handoff[]} */
-export function listHandoffs({ shipment, from, to, lines }) {
-  return lines.map((line) => ({ handoff: shipment, from, to, ...line }));
+export function listHandoffs({ shipment, waybill, from, to, lines }) {
+  return lines.map((line) => ({ handoff: shipment, waybill, from, to, ...line }));
 }
 
 /** Returns a question if the goods of `handoffs` may already be in stock. @param {Handoff[]} handoffs @param {Handoff[]} printedLines The lines of their whole waybill. */
@@ -87,7 +112,13 @@ export async function checkEarlyReceipts(handoffs, printedLines = handoffs) {
 
 /** Returns a question if `receipt` resembles an open handoff, and would close none. @param {Handoff} receipt */
 export async function checkOpenHandoffs(receipt) {
-  const handoffs = (await getAllItems("/v1/handoffs")).filter((row) => isSimilarShipment(row, receipt));
+  const [rows, shipments] = await Promise.all([getAllItems("/v1/handoffs"), getAllItems("/v1/shipments")]);
+  const numberedShipments = shipments.filter(
+    ({ waybill }) => waybill && foldText(waybill) === foldText(receipt.handoff),
+  );
+  const handoffs = rows
+    .map((row) => addPaperNumber(row, numberedShipments))
+    .filter((row) => isSimilarShipment(row, receipt));
   const hasMatch = handoffs.some(
     (row) => getBaseName(row) === getBaseName(receipt) && countDifferences(row, receipt) === 0,
   );
@@ -95,8 +126,45 @@ export async function checkOpenHandoffs(receipt) {
   return `${describeShipment(handoffs[0])} is in the list. If these are the same goods, cancel and accept that handoff, or they count twice.`;
 }
 
-/** Returns a question if an open shipment from `from`, or a recent one of this device, has the paper number `waybill`. @param {{from: string, waybill?: string}} dispatch */
-export async function checkWaybillNumber({ from, waybill }) {
+/** Returns the lines of a card that are not reversed, or none if the device cannot read it. @param {string} site @param {string} item */
+async function readCardLines(site, item) {
+  /** @type {CardLine[]} */
+  const card = await getAllItems("/v1/stock-card", { site, item }).catch(() => []);
+  const reversedIds = new Set(card.map(({ reverses }) => reverses));
+  return card.filter(({ id, reverses, amends }) => !reverses && !amends && !reversedIds.has(id));
+}
+
+/** Returns the paper number of the dispatch `shipment`, if the device can read that entry. @param {string | undefined} shipment @param {CardLine[]} sourceCard @returns {Promise<string | undefined>} */
+async function findPaperNumber(shipment, sourceCard) {
+  const dispatch = sourceCard.filter((line) => line.type === "shipment.dispatch" && line.shipment === shipment).pop();
+  return dispatch && (await readOperation(dispatch.id).catch(() => undefined))?.waybill;
+}
+
+/** Returns a question if the goods of the unlisted `receipt` may have been received under their shipment's own name. @param {Handoff} receipt */
+export async function checkEarlierReceipts(receipt) {
+  const { from, to, item, lot = "", quantity } = receipt;
+  const lines = (await readCardLines(to, item))
+    .filter(
+      (line) => RECEIPT_TYPES.includes(line.type) && line.other_site === from && line.shipment !== receipt.handoff,
+    )
+    .slice(-COMPARED_RECEIPT_COUNT);
+  const sourceCard = lines.length > 0 ? await readCardLines(from, item) : [];
+  for (const line of lines.reverse()) {
+    const waybill = await findPaperNumber(line.shipment, sourceCard);
+    const row = { handoff: line.shipment ?? "", waybill, from, to, item, lot: line.lot, quantity: line.change };
+    // A scanned receipt has only the code, so its paper number is unknown until its dispatch arrives.
+    const isUnnumbered = !waybill && CODE_PATTERN.test(row.handoff) && !CODE_PATTERN.test(receipt.handoff);
+    if (
+      hasSameNumber(row, receipt) ||
+      (isUnnumbered && (line.change === quantity || foldText(line.lot) === foldText(lot)))
+    )
+      return `${describeShipment(row)} was received on ${describeTime(line.time)}. If these are the same goods, cancel, or they count twice.`;
+  }
+  return undefined;
+}
+
+/** Returns a question if an open shipment from `from`, or a recent one of this device, has the paper number `waybill`. @param {{from: string, waybill?: string}} dispatch @param {string} [name] The dispatch's own name, whose reuse the precheck decides. */
+export async function checkWaybillNumber({ from, waybill }, name) {
   if (!waybill) return undefined;
   const query = { writer: getCurrentNode()?.name ?? "", descending: "true", limit: SEARCHED_ENTRY_COUNT };
   const [shipments, history] = await Promise.all([
@@ -108,7 +176,9 @@ export async function checkWaybillNumber({ from, waybill }) {
   );
   const other = [...shipments, ...operations].find(
     (row) =>
-      row.from === from && [row.waybill, row.shipment].some((name) => name && foldText(name) === foldText(waybill)),
+      row.from === from &&
+      row.shipment !== name &&
+      [row.waybill, row.shipment].some((text) => text && foldText(text) === foldText(waybill)),
   );
   return (
     other &&

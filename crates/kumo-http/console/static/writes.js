@@ -21,12 +21,15 @@ import {
   listResults,
   refreshCurrentNode,
   removeLateAttempt,
+  removeResults,
   removeSavedOnceResult,
   SupersededError,
   sendAttempt,
+  setUnsentWrite,
   UnknownResultError,
 } from "./attempts.js";
-import { findCountQuestion, isUndatedMovement } from "./counts.js";
+import { getNodeTime } from "./clock.js";
+import { findCountQuestion, isUndatedMovement, listOperations } from "./counts.js";
 import { createActions, createButton, createDialog, createElement, getElement } from "./dom.js";
 import { createField, EXPIRY_FIELD, InputError, readFields, TIME_FIELD } from "./fields.js";
 import {
@@ -63,11 +66,6 @@ import { describeMessage, describeOperation, describeReason, isolateName } from 
 const OVERRIDABLE_REASONS = ["insufficient_stock", "not_owner", "lot_held", "lot_expired"];
 
 const OUTFLOW_PATTERN = /^(stock\.(issue|move|adjust)|handoff\.offer|shipment\.dispatch)$/;
-
-/** @param {Record<string, any>} body @returns {Operation[]} */
-function listOperations(body) {
-  return body.entries ?? body.operations ?? [body];
-}
 
 /** Returns a question if a scanner may have typed a quantity of `body`. @param {Record<string, any>} body */
 function checkQuantities(body) {
@@ -154,6 +152,8 @@ class WriteDialog {
   #isDismissed = false;
   /** Whether a Save has neither sent its request nor ended. */
   #isChecking = false;
+  /** What the banner says if the dialog or the page is closed meanwhile. */
+  #unsentMessage = "";
   /** @type {string | undefined} */
   #acceptedWarning;
   /** Whether the user insists on the present values, which the precheck has refused. */
@@ -212,8 +212,7 @@ class WriteDialog {
     };
     this.#dialog.addEventListener("close", () => {
       this.#isDismissed = true;
-      if (this.#isChecking && this.#attempts.length === 0)
-        addResult(`Not saved: ${write.title}. Its dialog was closed before the write was sent.`);
+      if (this.#isChecking && this.#attempts.length === 0) addResult(this.#unsentMessage);
       showAttempts();
     });
     this.#form.onsubmit = (event) => {
@@ -263,13 +262,16 @@ class WriteDialog {
     const values = readFields(this.#form, this.#write.fields);
     /** @type {Attempt | undefined} */
     let attempt;
-    this.#isChecking = true;
+    const clerk = getCurrentNode()?.clerk;
+    this.#startChecking(values);
     try {
       if (!(await this.#checkNames(values))) return;
       await this.#completeValues(values);
       if (!this.#checkRoute(values) || !(await this.#checkWarning(values))) return;
       if (!(await this.#checkCounts(values))) return;
       if (!(await requireSignIn()) || !(await this.#checkNode()) || this.#isDismissed) return;
+      // The checks depend on the earlier attempts of the clerk.
+      if (clerk !== getCurrentNode()?.clerk) return await this.#saveValues();
       this.#isChecking = false;
       const unknownAttempts = [...this.#inheritedAttempts, ...listAttempts()].filter(isOfCurrentNode);
       const repeatedAttempt = this.#findRepeatedAttempt(values, unknownAttempts);
@@ -279,6 +281,8 @@ class WriteDialog {
         unknownAttempts[0] ??
         (await createKey((name) => this.#buildRequest(values, name), await this.#write.generateName?.()));
       attempt = this.#buildAttempt(values, key);
+      setUnsentWrite(this.#id);
+      removeResults(this.#unsentMessage);
       await sendAttempt(attempt, [...this.#attempts, ...this.#inheritedAttempts]);
       if (this.#isDismissed) addLateAttempt(attempt);
       else if (repeatedAttempt?.key !== attempt.key) removeSavedOnceResult(attempt);
@@ -295,6 +299,7 @@ class WriteDialog {
       return;
     } finally {
       this.#isChecking = false;
+      setUnsentWrite(this.#id);
       showAttempts();
     }
     this.#dialog.remove();
@@ -303,12 +308,24 @@ class WriteDialog {
   }
 
   /** @param {Record<string, any>} values */
+  #startChecking(values) {
+    // The dialog has been opened again, and its values may have changed.
+    if (this.#unsentMessage) removeResults(this.#unsentMessage);
+    const texts = Object.values(values).map((value) => isolateName(String(value)));
+    const subject = this.#write.title + (texts.length > 0 ? ` (${texts.join(", ")})` : "");
+    this.#unsentMessage = `Not saved: ${subject}. Its dialog was closed before the write was sent.`;
+    this.#isChecking = true;
+    if (this.#attempts.length === 0) setUnsentWrite(this.#id, this.#unsentMessage);
+  }
+
+  /** @param {Record<string, any>} values */
   async #completeValues(values) {
     const key = JSON.stringify(Object.assign(values, this.#editor?.readValues()));
     if (await isBarcode(values.quantity ?? values.counted)) throw new InputError("the quantity is an item's barcode");
     await checkScannedQuantities(values.lines ?? []);
     // An interrupted attempt may have changed the view, and a retry must have its body.
-    const attempts = [...this.#attempts, ...this.#inheritedAttempts, ...listAttempts(), ...listLateAttempts()];
+    const otherAttempts = [...this.#inheritedAttempts, ...listAttempts(), ...listLateAttempts()];
+    const attempts = [...this.#attempts, ...otherAttempts.filter(isOfCurrentNode)];
     const source = this.#write.completeValues && `${this.#write.title} ${key}`;
     const earlier = attempts.find(({ derivation }) => derivation?.source === source)?.derivation;
     this.#derivation = source
@@ -342,6 +359,7 @@ class WriteDialog {
       dialogId: this.#id,
       skipsPrecheck: this.#skipsPrecheck,
       node: getCurrentNode(),
+      time: getNodeTime(),
     };
   }
 
@@ -457,9 +475,10 @@ class WriteDialog {
   async #checkCounts(values) {
     // A retry must keep its body.
     if (this.#beforeCount !== undefined || this.#attempts.length > 0) return true;
-    const operations = listOperations(this.#write.buildRequest(values, "").body);
+    const { body, row } = this.#write.buildRequest(values, "");
+    const operations = listOperations(body);
     // A decision acts at the time of its target.
-    const question = operations.some(({ id }) => id) ? undefined : await findCountQuestion(operations);
+    const question = operations.some(({ id }) => id) ? undefined : await findCountQuestion(operations, row);
     if (!question) return true;
     const buttons = Object.entries(question.answers).map(([label, sites]) =>
       createButton(label, () => {
@@ -560,7 +579,7 @@ export function createWriteButton(label, write, className = "") {
 }
 
 /**
- * A button that completes `template` with `fields`, and saves it.
+ * A button that completes `template` with `fields`, and saves it. A movement also gets `TIME_FIELD`.
  *
  * @param {string} label
  * @param {Operation} template
@@ -583,13 +602,13 @@ export function createOperationButton(
   /** @type {Write["buildRequest"]} */
   const buildRequest = (values, generatedName) => {
     const operation = { ...template, ...(generatedField && { [generatedField]: generatedName }), ...values };
-    return { path: "/v1/operations", body: operation, description: describeOperation({ ...row, ...operation }) };
+    return { path: "/v1/operations", body: operation, description: describeOperation({ ...row, ...operation }), row };
   };
   return createWriteButton(
     label,
     {
       title: title ?? describeOperation({ ...row, ...template }),
-      fields,
+      fields: isUndatedMovement(template) ? [...fields, TIME_FIELD] : fields,
       buildRequest,
       ...options,
       generateName: generatedField === "handoff" ? generateShipmentCode : undefined,

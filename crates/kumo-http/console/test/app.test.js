@@ -29,6 +29,8 @@ test("only an admin invites, and the QR code has the link", async () => {
   await findButton(page, "Invite a device").tap();
   await page.locator("dialog [name=name]").fill("tablet-7");
   await page.locator("dialog [name=device_site]").fill("camp é&1");
+  // The site is new, so the console asks.
+  page.once("dialog", (question) => question.accept());
   await findButton(page.locator("dialog"), "Save").tap();
   const link = await page.getByLabel("Link for the Android app").inputValue();
   assert.equal(link, `kumo://join?site=camp+%C3%A9%261&token=${await page.getByLabel("Token for").inputValue()}`);

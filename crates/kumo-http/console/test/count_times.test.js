@@ -1,4 +1,4 @@
-// console1 and console2: the console gives the ledger a wrong time for a figure or a movement.
+// A figure or a movement gets the time at which it happened.
 
 import assert from "node:assert/strict";
 import { afterEach, beforeEach, test } from "node:test";
@@ -38,7 +38,7 @@ async function readUnflaggedQuantity(item) {
 
 for (const pressesEnter of [false, true]) {
   const focus = pressesEnter ? "the search field" : "its field";
-  test(`a figure keeps its time if a later scan starts in ${focus}`, { skip, todo: !pressesEnter }, async () => {
+  test(`a figure keeps its time if a later scan starts in ${focus}`, { skip }, async () => {
     await openConsole([
       { type: "item.set", item: "rice", name: "Rice" },
       { type: "item.set", item: "oil", name: "Oil", barcode: OIL_BARCODE },
@@ -64,16 +64,16 @@ for (const pressesEnter of [false, true]) {
 
 /** Each movement has the quantity 20. `change` is its effect on the shelf. */
 const PAPER_RECORDS = [
-  { tab: "Waybills", rowText: "WB-1", label: "Receive", change: 20, todo: false },
-  { tab: "Handoffs", rowText: "WB-1", label: "Accept", change: 20, todo: true },
-  { tab: "Waybills", rowText: "WB-2", label: "Return", change: 20, todo: true },
-  { tab: "Handoffs", rowText: "WB-2", label: "Cancel handoff", change: 20, todo: true },
-  { tab: "Stock", rowText: "on hold", label: "Dispose", change: -20, todo: true },
-  { tab: "Stock", rowText: "on hold", label: "Return", change: -20, todo: true },
+  { tab: "Waybills", rowText: "WB-1", label: "Receive", change: 20 },
+  { tab: "Handoffs", rowText: "WB-1", label: "Accept", change: 20 },
+  { tab: "Waybills", rowText: "WB-2", label: "Return", change: 20 },
+  { tab: "Handoffs", rowText: "WB-2", label: "Cancel handoff", change: 20 },
+  { tab: "Stock", rowText: "on hold", label: "Dispose", change: -20 },
+  { tab: "Stock", rowText: "on hold", label: "Return", change: -20 },
 ];
 
-for (const { tab, rowText, label, change, todo } of PAPER_RECORDS) {
-  test(`${label} on the ${tab} page records a movement that a count includes`, { skip, todo }, async () => {
+for (const { tab, rowText, label, change } of PAPER_RECORDS) {
+  test(`${label} on the ${tab} page records a movement that a count includes`, { skip }, async () => {
     const goods = { item: "rice", lot: "A" };
     const offer = { type: "handoff.offer", ...goods, quantity: 20 };
     await openConsole([
@@ -101,5 +101,23 @@ for (const { tab, rowText, label, change, todo } of PAPER_RECORDS) {
     await findButton(page, "Save").tap();
     await waitForWrite("rice");
     assert.equal(await readUnflaggedQuantity("rice"), counted);
+  });
+}
+
+for (const label of ["Accept", "Cancel handoff"]) {
+  test(`${label} asks whether a recent count includes its goods`, { skip }, async () => {
+    const [from, to] = label === "Accept" ? ["north", device.site] : [device.site, "north"];
+    await openConsole([
+      buildReceive(device.site, "rice", 100),
+      buildReceive(from, "rice", 20),
+      { type: "handoff.offer", handoff: "WB-1", from, to, item: "rice", quantity: 20 },
+    ]);
+    device.writeConfirmed([{ type: "stock.count", site: device.site, item: "rice", counted: 120 }]);
+    await openTab("Handoffs");
+    await findButton(findRow("WB-1"), label).tap();
+    await findButton(page, "Save").tap();
+    await findButton(page, "Before the count").tap();
+    await waitForWrite("rice");
+    assert.equal(await readUnflaggedQuantity("rice"), 120);
   });
 }

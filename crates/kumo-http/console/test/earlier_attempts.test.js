@@ -1,8 +1,8 @@
-// console8 and console9: a stored attempt changes a much later write.
+// A stored attempt keeps its time, and does not change a later write.
 
 import assert from "node:assert/strict";
 import { afterEach, beforeEach, test } from "node:test";
-import { interruptWrite, restartDevice, waitForAlert, waitForBanner } from "./interruptions.js";
+import { interruptWrite, restartDevice, waitForAlert, waitForBanner, wipeDevice } from "./interruptions.js";
 import {
   advanceClocks,
   buildReceive,
@@ -17,6 +17,7 @@ import {
   startFixture,
   stopFixture,
   waitForConvergence,
+  waitForWrite,
 } from "./support.js";
 
 const skip = RULES_VERSION < 6;
@@ -28,7 +29,7 @@ afterEach(stopFixture);
 
 for (const hasCount of [true, false]) {
   const subject = `a retry after two hours ${hasCount ? "and a count" : "without a count"}`;
-  test(`${subject} leaves the shelf's quantity or a flag`, { skip, todo: hasCount }, async () => {
+  test(`${subject} leaves the shelf's quantity or a flag`, { skip }, async () => {
     await openConsole([buildReceive(device.site, "rice", 100)]);
     await findButton(findRow("rice"), "Issue").tap();
     await page.locator("dialog [name=quantity]").fill("10");
@@ -67,7 +68,7 @@ async function requestLots() {
 
 for (const dismissesBanner of [false, true]) {
   const subject = `another clerk's retry, whose result ${dismissesBanner ? "is dismissed" : "is in the banner"}`;
-  test(`Issue stock proposes a lot with stock after ${subject}`, { skip, todo: !dismissesBanner }, async () => {
+  test(`Issue stock proposes a lot with stock after ${subject}`, { skip }, async () => {
     await openConsole([
       { ...buildReceive(device.site, "rice", 10), lot: "A" },
       { ...buildReceive(device.site, "rice", 100), lot: "B" },
@@ -89,3 +90,32 @@ for (const dismissesBanner of [false, true]) {
     assert.match(await page.locator("dialog [role=alert]").innerText(), /lot B/);
   });
 }
+
+for (const isWiped of [false, true]) {
+  test(`a saved issue is not saved again by a retry after two hours${isWiped ? " and a wipe" : ""}`, {
+    skip,
+  }, async () => {
+    await openConsole([buildReceive(device.site, "rice", 100)]);
+    await interruptWrite(() => fillAndSave(findRow("rice"), "Issue", { quantity: "10" }));
+    await findButton(page, "Cancel").tap();
+    if (isWiped) await wipeDevice();
+    await advanceClocks(2 * HOUR_SECONDS);
+    await findButton(page, "Retry").tap();
+    await waitForBanner("Saved once");
+    await waitForConvergence();
+    assert.deepEqual(hub.listStock(), [`${device.site}/rice: 90`]);
+  });
+}
+
+test("a retry keeps its time for a count that merges later", { skip }, async () => {
+  await openConsole([buildReceive(device.site, "rice", 100)]);
+  await page.route(/\/v1\/operations$/, (route) => route.abort(), { times: 1 });
+  await fillAndSave(findRow("rice"), "Issue", { quantity: "10" });
+  await waitForAlert("may or may not be saved");
+  await advanceClocks(2 * HOUR_SECONDS);
+  await findButton(page, "Save").tap();
+  await waitForWrite("Issue 10");
+  const { items } = await device.sendRequest("GET", `/v1/stock-card?site=${device.site}&item=rice`);
+  const [receiptTime, issueTime] = items.map((/** @type {any} */ line) => Date.parse(line.time));
+  assert.ok(issueTime - receiptTime < HOUR_SECONDS * 1000, JSON.stringify(items));
+});

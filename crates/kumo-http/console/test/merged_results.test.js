@@ -1,4 +1,4 @@
-// console14, console15 and console16: what the console offers or shows does not hold after a merge or a retry.
+// What the console offers or shows holds after a merge or a retry.
 
 import assert from "node:assert/strict";
 import { afterEach, beforeEach, test } from "node:test";
@@ -29,7 +29,7 @@ afterEach(stopFixture);
 
 for (const isAmended of [true, false]) {
   const subject = `a reservation ${isAmended ? "with a tentative" : "without an"} amendment`;
-  test(`no merge rejects an issue of the guaranteed figure of ${subject}`, { skip, todo: isAmended }, async () => {
+  test(`no merge rejects an issue of the guaranteed figure of ${subject}`, { skip }, async () => {
     const goods = { site: device.site, item: "rice" };
     await openConsole([
       buildReceive(device.site, "rice", 100),
@@ -59,8 +59,7 @@ for (const isAmended of [true, false]) {
 }
 
 for (const tab of ["Waybills", "Handoffs"]) {
-  const options = { skip, todo: tab === "Waybills" };
-  test(`a receipt from the ${tab} page that lost to a return can be recorded`, options, async () => {
+  test(`a receipt from the ${tab} page that lost to a return can be recorded`, { skip }, async () => {
     const shipment = { shipment: "WB-1", from: "north", to: device.site };
     const lines = [{ item: "rice", quantity: 100 }];
     await openConsole([buildReceive("north", "rice", 100), { type: "shipment.dispatch", ...shipment, lines }]);
@@ -94,10 +93,7 @@ for (const tab of ["Waybills", "Handoffs"]) {
 
 for (const usesBanner of [true, false]) {
   const retry = usesBanner ? "the banner's Retry" : "Save";
-  test(`a stocktake that is saved by ${retry} leaves no figure on the next sheet`, {
-    skip,
-    todo: usesBanner,
-  }, async () => {
+  test(`a stocktake that is saved by ${retry} leaves no figure on the next sheet`, { skip }, async () => {
     await openConsole([buildReceive(device.site, "rice", 100)]);
     await openTab("Stocktake");
     await findButton(page, "Count on this screen").tap();

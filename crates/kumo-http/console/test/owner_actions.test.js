@@ -1,4 +1,4 @@
-// console11, console12 and console13: the fixes of browser20, browser7 and browser6 on other inputs.
+// An old link, another spelling of a lot, or a mistyped site does not spoil an owner's action.
 
 import assert from "node:assert/strict";
 import { afterEach, beforeEach, test } from "node:test";
@@ -31,7 +31,7 @@ afterEach(stopFixture);
 
 for (const usesLink of [true, false]) {
   const address = usesLink ? "its ended link" : "its plain address";
-  test(`clerks can sign in after a PIN browser has opened ${address}`, { skip, todo: usesLink }, async () => {
+  test(`clerks can sign in after a PIN browser has opened ${address}`, { skip }, async () => {
     const url = usesLink ? device.runCommand(["console"]).url : page.url();
     await device.sendRequest("POST", "/v1/accounts", { name: "Mary", scope: "clerk", pin: "1234" });
     await openTab("People");
@@ -46,8 +46,7 @@ for (const usesLink of [true, false]) {
 }
 
 for (const [spelling, lot] of Object.entries({ "two spaces": "L  14", "U+00A0": "L\u00a014", "one space": "L 14" })) {
-  const options = { skip, todo: lot !== LOT.lot };
-  test(`an admin's receipt keeps the date of a lot that is typed with ${spelling}`, options, async () => {
+  test(`an admin's receipt keeps the date of a lot that is typed with ${spelling}`, { skip }, async () => {
     await switchConsole(hub);
     await fillAndSave(page, "Receive stock", { item: "rice", lot, quantity: "5", expires_on: "2099-01-01" });
     await page.waitForFunction(() => document.querySelector("dialog [role=alert]")?.textContent !== "");
@@ -58,7 +57,7 @@ for (const [spelling, lot] of Object.entries({ "two spaces": "L  14", "U+00A0": 
 
 for (const hasCatalogue of [false, true]) {
   const subject = `an invitation ${hasCatalogue ? "with" : "without"} a catalogue`;
-  test(`${subject} does not accept an unknown site`, { skip, todo: !hasCatalogue }, async () => {
+  test(`${subject} does not accept an unknown site`, { skip }, async () => {
     if (hasCatalogue) hub.writeConfirmed([{ type: "site.set", site: hub.site, name: "Main warehouse" }]);
     await switchConsole(hub);
     await openTab("People");

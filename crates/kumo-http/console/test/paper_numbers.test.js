@@ -1,8 +1,8 @@
-// console3: an unlisted waybill is accepted under its paper number, and its dispatch is named by a code.
+// An unlisted waybill is accepted under its paper number, and its dispatch is named by a code.
 
 import assert from "node:assert/strict";
 import { afterEach, beforeEach, test } from "node:test";
-import { restartDevice } from "./interruptions.js";
+import { restartDevice, waitForAlert } from "./interruptions.js";
 import {
   buildReceive,
   device,
@@ -17,6 +17,7 @@ import {
   startFixture,
   stopFixture,
   waitForConvergence,
+  waitForWrite,
 } from "./support.js";
 
 const skip = RULES_VERSION < 6;
@@ -42,9 +43,9 @@ async function waitForDialogResult() {
 }
 
 /** @param {string} lot */
-async function acceptUnlistedWaybill(lot) {
+async function acceptUnlistedWaybill(lot, handoff = PAPER_NUMBER) {
   await openTab("Handoffs");
-  const values = { handoff: PAPER_NUMBER, from: "north", to: device.site, item: "rice", lot, quantity: "15" };
+  const values = { handoff, from: "north", to: device.site, item: "rice", lot, quantity: "15" };
   await fillAndSave(page, "Accept an unlisted waybill", values);
   await waitForDialogResult();
 }
@@ -67,7 +68,7 @@ for (const hasCode of [true, false]) {
   const dispatch = hasCode ? "a dispatch with a code" : "a dispatch that is named by its paper number";
 
   for (const lot of ["L41", ""]) {
-    test(`${dispatch} asks about its early receipt with the lot "${lot}"`, { skip, todo: hasCode }, async () => {
+    test(`${dispatch} asks about its early receipt with the lot "${lot}"`, { skip }, async () => {
       await device.stop();
       await dispatchRice(hasCode);
       await hub.stop();
@@ -80,7 +81,7 @@ for (const hasCode of [true, false]) {
     });
   }
 
-  test(`${dispatch} is not accepted as unlisted after its receipt`, { skip, todo: hasCode }, async () => {
+  test(`${dispatch} is not accepted as unlisted after its receipt`, { skip }, async () => {
     await dispatchRice(hasCode);
     await waitForConvergence();
     await receiveWaybill();
@@ -88,3 +89,39 @@ for (const hasCode of [true, false]) {
     await assertOneDelivery();
   });
 }
+
+test("a waybill that was scanned offline is not accepted again as unlisted", { skip }, async () => {
+  await device.stop();
+  await dispatchRice(true);
+  const [{ shipment }] = (await hub.sendRequest("GET", "/v1/shipments")).items;
+  const { codes } = await hub.sendRequest("GET", `/v1/waybill?shipment=${shipment}`);
+  await hub.stop();
+  await restartDevice();
+  await findButton(page, "Receive a waybill").tap();
+  await page.locator("dialog [name=code]").fill(codes[0]);
+  await page.getByLabel("Arrived: rice").waitFor();
+  await findButton(page, "Save").tap();
+  await waitForWrite("Receive 15");
+  await acceptUnlistedWaybill("L14");
+  await waitForAlert("was received on");
+});
+
+test("an unlisted waybill with another number is accepted after a receipt of equal goods", { skip }, async () => {
+  await dispatchRice(true);
+  await waitForConvergence();
+  await receiveWaybill();
+  await acceptUnlistedWaybill("L14", "WB-3002");
+  await waitForWrite("WB-3002");
+});
+
+test("a row's Send asks before it reuses the paper number of an open waybill", { skip }, async () => {
+  const { shipment } = await hub.sendRequest("POST", "/v1/shipment-codes");
+  const lines = [{ item: "rice", quantity: 1 }];
+  hub.writeConfirmed([
+    buildReceive(device.site, "rice", 1),
+    { type: "shipment.dispatch", shipment, waybill: PAPER_NUMBER, from: device.site, to: "north", lines },
+  ]);
+  await waitForConvergence();
+  await fillAndSave(findRow("oil"), "Send", { quantity: "1", to: "north", handoff: PAPER_NUMBER });
+  await waitForAlert("is already the number of a waybill");
+});

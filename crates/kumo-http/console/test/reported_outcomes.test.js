@@ -1,4 +1,4 @@
-// console4, console5 and console6: the recent writes or the banner report a wrong result, or none.
+// The recent writes and the banner report the result of each write.
 
 import assert from "node:assert/strict";
 import { afterEach, beforeEach, test } from "node:test";
@@ -11,6 +11,7 @@ import {
   findRow,
   hub,
   openConsole,
+  openTab,
   page,
   RULES_VERSION,
   startFixture,
@@ -40,8 +41,7 @@ async function mergeAfter(operations) {
 }
 
 for (const hubDate of ["2099-06-01", "2099-06-30"]) {
-  const todo = hubDate !== "2099-06-30";
-  test(`a receipt is listed as applied if the hub has dated its lot ${hubDate}`, { skip, todo }, async () => {
+  test(`a receipt is listed as applied if the hub has dated its lot ${hubDate}`, { skip }, async () => {
     await hub.stop();
     await fillAndSave(page, "Receive stock", { item: "rice", lot: "B", quantity: "50", expires_on: "2099-06-30" });
     await waitForWrite("Receive 50");
@@ -53,7 +53,7 @@ for (const hubDate of ["2099-06-01", "2099-06-30"]) {
 
 for (const hasExpiry of [true, false]) {
   const subject = `a waybill ${hasExpiry ? "with" : "without"} an expiry date`;
-  test(`the second receipt of ${subject} is listed as rejected`, { skip, todo: hasExpiry }, async () => {
+  test(`the second receipt of ${subject} is listed as rejected`, { skip }, async () => {
     await device.stop();
     const { shipment } = await hub.sendRequest("POST", "/v1/shipment-codes");
     const line = { item: "oil", lot: "B", quantity: 40 };
@@ -88,7 +88,7 @@ async function issueOnPausedDevice() {
 
 for (const closesDialog of [true, false]) {
   const subject = `an issue whose dialog ${closesDialog ? "was closed" : "stayed open"} during its checks`;
-  test(`the banner does not deny ${subject}, once it is saved`, { skip, todo: closesDialog }, async () => {
+  test(`the banner does not deny ${subject}, once it is saved`, { skip }, async () => {
     await issueOnPausedDevice();
     if (closesDialog) {
       await page.keyboard.press("Escape");
@@ -104,7 +104,7 @@ for (const closesDialog of [true, false]) {
 
 for (const closesPage of [true, false]) {
   const subject = `an issue whose ${closesPage ? "page" : "dialog"} was closed during its checks`;
-  test(`the banner lists ${subject}`, { skip, todo: closesPage }, async () => {
+  test(`the banner lists ${subject}`, { skip }, async () => {
     const consoleUrl = page.url();
     await findButton(page, "Issue stock").tap();
     await page.locator("dialog [name=item]").fill("oil");
@@ -125,3 +125,18 @@ for (const closesPage of [true, false]) {
     assert.match(await page.locator("#attempts").innerText(), /Issue/);
   });
 }
+
+test("a stocktake is listed with the rejection of its first count", { skip }, async () => {
+  hub.writeConfirmed([buildReceive(device.site, "salt", 5)]);
+  await waitForConvergence();
+  await hub.stop();
+  await openTab("Stocktake");
+  await findButton(page, "Count on this screen").tap();
+  await page.getByLabel("Counted: rice").fill("90");
+  await page.getByLabel("Counted: salt").fill("4");
+  await findButton(page, "Review").tap();
+  await findButton(page, "Save").tap();
+  await waitForWrite("Count 2 lots");
+  const text = await mergeAfter([{ type: "stock.count", site: device.site, ...GOODS, counted: 80 }]);
+  assert.match(text, /rejected.*1 of 2 entries/s);
+});

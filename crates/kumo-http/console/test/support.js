@@ -306,6 +306,12 @@ export async function fillAndSave(parent, label, values) {
 export async function advanceClocks(seconds) {
   for (const node of [hub, device]) await node.sendRequest("PUT", "/v1/clock", { advance_seconds: seconds });
   await page.clock.setSystemTime((await page.evaluate(() => Date.now())) + seconds * 1000);
+  await waitForStatusPoll();
+}
+
+/** Waits until the page has processed a status that it requested after this call. It sends one request at a time. */
+export async function waitForStatusPoll() {
+  for (let count = 0; count < 2; count++) await page.waitForRequest(/\/v1\/status/);
 }
 
 /** Taps the position of `button` twice, and waits for the resulting requests. @param {Locator} button */
