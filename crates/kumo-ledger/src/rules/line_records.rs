@@ -275,12 +275,11 @@ impl Executor<'_> {
             line.record.receipt = Some(receipt);
             return self.settle_line(line);
         }
-        // The acceptance has booked the loss of one dispatch, and may belong to this one.
-        let may_be_accepted = receipt.is_acceptance
+        // The acceptance has booked the loss of one dispatch. It may belong to this one, or to a third that finds no record.
+        if receipt.is_acceptance
             && receipt.compute_loss() > 0
-            && quantity >= receipt.quantity
-            && quantity != receipt.expected;
-        if may_be_accepted && !operation.follows_short_acceptance() {
+            && !operation.follows_short_acceptance()
+        {
             self.flag_stock(line.posting.stock_keys()[1], RecountCauses::STRAY_RECEIPT);
             if quantity == receipt.quantity {
                 self.amend_expected(line, &mut receipt, quantity);

@@ -251,6 +251,11 @@ fn an_acceptance_that_saw_the_previous_trip_of_its_name_flags_its_row() {
 }
 
 #[test]
+fn an_acceptance_of_one_of_three_open_trips_flags_its_row() {
+    crate::check_seeds([3_012_021_063].into_iter());
+}
+
+#[test]
 fn each_check_fails_under_rules_5() {
     let mut missing_prefixes = vec!["transit:", "losses:", "sound history:", "Merged:"];
     for seed in FIRST_DELIVERY_SEED..FIRST_DELIVERY_SEED + 5_000 {
