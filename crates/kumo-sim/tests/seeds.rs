@@ -123,6 +123,7 @@ fn seeds_that_once_failed_in_other_modes_keep_every_promise() {
         None
     );
     assert_eq!(run_seed_with_camps(1_914_000_429).err(), None);
+    assert_eq!(run_seed_with_camps(710_021_017).err(), None);
 }
 
 #[test]

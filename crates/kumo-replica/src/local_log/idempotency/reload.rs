@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use kumo_log::{Head, PublicKey};
 use kumo_view::{
-    REQUEST_WINDOW_LENGTH, ViewHandle, ViewKind,
+    REQUEST_WINDOW_LENGTH, ViewHandle, ViewKind, ViewReader,
     tag_scan::{TagPage, TagRequest, scan_history, scan_tail},
 };
 
@@ -145,7 +145,7 @@ impl KeyReload {
             let destination = select_confirmer(context);
             send_request(&mut context.env, destination, &scan.request);
         }
-        let must_delay = self.must_delay_writes(context);
+        let must_delay = !self.delayed_writes.is_empty() && self.must_delay_writes(context);
         let writes = (self.delayed_writes).extract_if(.., |(deadline, ..)| {
             !must_delay || context.env.is_due(*deadline)
         });
@@ -153,10 +153,19 @@ impl KeyReload {
     }
 
     fn must_delay_writes(&self, context: &Context) -> bool {
+        // Entries that have arrived since the scan began need the one that follows it.
+        let needs_next_scan = || {
+            (self.view.read_published(ViewKind::Latest)).is_some_and(|view| {
+                let (unknown_count, unknown_ends) = find_unknown_requests(context, &view);
+                unknown_count > REQUEST_WINDOW_LENGTH || !unknown_ends.is_empty()
+            })
+        };
         self.scan.as_ref().is_some_and(|scan| {
-            (scan.unknown_count > REQUEST_WINDOW_LENGTH || !scan.unknown_ends.is_empty())
-                && scan.attempt_count <= MAX_AWAITED_ATTEMPTS
+            scan.attempt_count <= MAX_AWAITED_ATTEMPTS
                 && (scan.request_at.is_none() || has_confirmer_route(context))
+                && (scan.unknown_count > REQUEST_WINDOW_LENGTH
+                    || !scan.unknown_ends.is_empty()
+                    || needs_next_scan())
         })
     }
 
@@ -179,9 +188,7 @@ impl KeyReload {
         };
         let member = context.env.key();
         let request_count = view.count_requests(&member).unwrap_or(0);
-        let unknown_count =
-            request_count.saturating_sub(records::count_known_requests(&context.storage));
-        let unknown_ends = untagged::list_unknown_ends(&context.storage, view.tail(), member);
+        let (unknown_count, unknown_ends) = find_unknown_requests(context, &view);
         let remaining_count = match (unknown_count, unknown_ends.is_empty()) {
             (0, true) => return,
             (_, true) => request_count.min(MAX_RELOADED_REQUESTS),
@@ -302,6 +309,18 @@ impl KeyReload {
             *deadline = Duration::ZERO;
         }
     }
+}
+
+/// The number of this member's requests in `view`, and the ends of its [`untagged`] logs, of which the disk has no record.
+fn find_unknown_requests(
+    Context { storage, env, .. }: &Context,
+    view: &ViewReader,
+) -> (u64, Vec<Head>) {
+    let request_count = view.count_requests(&env.key()).unwrap_or(0);
+    (
+        request_count.saturating_sub(records::count_known_requests(storage)),
+        untagged::list_unknown_ends(storage, view.tail(), env.key()),
+    )
 }
 
 fn iter_linked_confirmers(context: &Context) -> impl Iterator<Item = PublicKey> {
