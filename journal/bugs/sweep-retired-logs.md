@@ -42,7 +42,7 @@ A supplier already replayed its history if it had no confirmer to supply outcome
 that is past the snapshot. The test is `an_only_hub_with_an_entry_of_a_retired_log_replays_the_history_of_a_device`.
 
 If every device has also pruned that history, such a hub still waits. No node can then say whether its unconfirmed entries were confirmed.
-`known_issue_an_only_hub_with_an_entry_of_a_retired_log_stays_behind_pruned_devices` shows it. With an empty disk, the hub catches up.
+`known_issue_an_only_hub_whose_backup_has_an_own_unconfirmed_write_stays_behind_pruned_devices` shows it. With an empty disk, the hub catches up.
 
 ## Seed 2000031100026: two staged writes out of order
 

@@ -5,5 +5,6 @@
 - **What holds:** it removes the file first, and the next start recovers the logs from the history. `deploy/kumo.service` restarts it. No data is lost.
 - **No fix was built.** About 130 call sites on several threads would need an error path, and a stopped storage needs a restart too. Recovering inside the
   lookup would read the whole history on the core thread.
+  It would also stall the hub for longer than a restart, whose scan runs in the background. A second review reached the same result by reading.
 - **Tests:** `known_issue_damage_to_both_copies_of_a_block_ends_the_process`, and for the recovery
   `the_logs_of_an_unreadable_archive_are_unknown_until_the_history_is_scanned`. The simulator still reports the panic as a failure.

@@ -46,7 +46,7 @@ Eight changes were weaker at first, and six are restored. The `T` rows say wheth
 | Promise check: rejected protected issues | `OWNER_CLAIM` and `is_counted` excuse `insufficient_stock`. | AS STRICT after the review (656b2313): both also excused a draw on a share. They are now labels for an unreserved claim, after the transfer or a concurrent count. |
 | Goods model: `is_ambiguous` | An acceptance can end the wrong trip (week5). | WEAKER: under rules 6, transit and the row's loss are not compared if two such trips were open at once. The review added that condition and an expected failure (44c145b6). Only a fix of this known issue can remove the excuse. |
 | `kumo check`: `find_reversed_retry` | A node reverses a retry (K13). | AS STRICT after the review (44c145b6): it excused any key, and now needs 256 other client keys between the copies, as the guarantees do. |
-| Simulator: postponed waiver | It was changed after seed 2000530000239 failed. | WEAKER in time only: a hub may withdraw its offer of a waiver for up to 8 rounds. Before the review it could do so permanently (5688b4fd). No run has reached the repair; a scripted scenario would. |
+| Simulator: postponed waiver | It was changed after seed 2000530000239 failed. | WEAKER in time only: a hub may withdraw its offer of a waiver for up to 8 rounds. Before the review it could do so permanently (5688b4fd). It has since been restored, with [a fix and a scripted scenario](withdrawn-waiver.md). |
 | `policies.rs`: `reinstated_default_owner_*` | The owner got a site limit after one timeout, which was not reproduced. | AS STRICT after the review (44c145b6): the unlimited owner was no longer tested, and is a second test now. It requires at most one unit in total. |
 | Promise check: other labels and conditions | Excuses for fixed bugs are gone. New ones cover `possibly_saved`, waivers, site limits, bundle gaps, automatic entries and removed devices. | STRICTER: the manual supports each, and there are new checks. `--short` skips the timing checks, which a default run keeps. |
 | Promise check: final reads and roles | Final reads are repeated if an entry interrupts them. | AS STRICT: the record keeps every audit, and the deadline of each convergence is unchanged. |

@@ -6,4 +6,4 @@
 - **Fix:** A device lists the problem for 45 s after each refused connection. A hub keeps it, since it gets every report.
 - **Tests:** `only_a_confirmer_keeps_a_refusal_that_is_not_repeated`, and `upgraded_member_reported_as_old.py`, which fails without the fix.
 - **Cost:** A device does not list an outdated member that has stopped dialing it.
-- **Open:** By reading, `needs_upgrade` in that device's own `/v1/fleet` stays set until the device restarts.
+- **The same in `/v1/fleet`:** `needs_upgrade` stayed set on that device until its restart. A device now sets it only while it lists the refusal. The script checks that too, and failed without the change.
