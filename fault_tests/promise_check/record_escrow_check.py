@@ -12,6 +12,15 @@ class EscrowChecker:
         for step in sorted(checker.by_kind["shelf"], key=lambda step: step["number"]):
             entries = checker.list_effective_entries(checker.entries_by_key.get(step["key"], ()))
             self.steps[step["site"], step["item"], step["lot"]].append(step | {"entries": entries})
+        # The position of the first transfer of each site to each owner.
+        self.transfer_positions = {
+            (operation.get("site"), operation["owner"]): entry["position"]
+            for entry in reversed(checker.history)
+            if entry["kind"] == "operation"
+            and (operation := entry["operation"])["type"] == "escrow.transfer"
+            and entry["reason"] is None
+            and "note" not in operation
+        }
         self.takeovers = list(self.iterate_takeovers())
         self.rows = {(row["site"], row["item"], row["lot"]): row for row in checker.lists["stock"]}
         self.revoked_grants = {
@@ -73,11 +82,31 @@ class EscrowChecker:
             for entry in other["entries"]
         )
 
+    def has_missed_deduction(self, step):
+        """Whether another member's count, which the writer of `step` lacked as confirmed, reduced the row before its position.
+
+        Such a count also deducts the issues from shares that it has not seen, while those units are still reserved.
+        """
+        entry = step["entries"][0]
+        seen_length = self.checker.checkpoint_ends[entry["checkpoint_count"]]
+        return any(
+            seen_length <= count["position"] < entry["position"]
+            and count["reason"] is None
+            and count["writer"] != entry["writer"]
+            and count["operation"]["counted"] < count["operation"].get("observed_quantity", 0)
+            for other in self.steps[step["site"], step["item"], step["lot"]]
+            if other["action"] == "count"
+            for count in other["entries"]
+        )
+
     def explain_shortage(self, step, later_steps):
         """Explains `insufficient_stock` for a claim that no reservation covers."""
         entry = step["entries"][0]
         if "reservation" in entry["operation"] or entry["operation"].get("observed_guaranteed"):
             return None
+        transfer_position = self.transfer_positions.get((step["site"], step["writer"]), float("inf"))
+        if transfer_position < entry["position"] and self.has_missed_deduction(step):
+            return labels.COUNTED_CLAIM
         return (
             any(
                 other["action"] == "count" and other["entries"] and other["entries"][0]["position"] < entry["position"]
