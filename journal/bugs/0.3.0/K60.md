@@ -11,5 +11,5 @@
   If they return unconfirmed, they follow the hub's later writes.
 - **Open:** An own unconfirmed write that is in the backup, or that follows an undetected restore of an image. New writes must follow it, so detaching it would stage them all.
 - **Tests:** `restored_hubs_detach_an_entry_of_a_retired_log_and_catch_up_from_pruned_devices` and `a_restored_only_hub_that_writes_offline_catches_up_from_pruned_devices`
-  each fail without their half of the fix. No test imports the history afterwards. The rest is
+  each fail without their half of the fix. `a_detached_entry_counts_once_after_the_hub_imports_the_history_of_its_log` runs both executions. The rest is
   `known_issue_an_only_hub_whose_backup_has_an_own_unconfirmed_write_stays_behind_pruned_devices`.

@@ -2,7 +2,9 @@
 
 use kumo_chain::{ChainState, Change};
 use kumo_log::{Head, LogId, LogWriter};
+use kumo_replica::Request;
 use kumo_sim::{Cluster, NodeId, Violation, WriteId, WriteState};
+use kumo_sync::replication::Message;
 
 use crate::snapshots::{INTERVAL, create_config, write_history};
 use crate::support::*;
@@ -417,6 +419,56 @@ fn known_issue_an_only_hub_whose_backup_has_an_own_unconfirmed_write_stays_behin
     );
 }
 
+#[test]
+fn a_detached_entry_counts_once_after_the_hub_imports_the_history_of_its_log() -> TestResult {
+    for is_confirmed in [false, true] {
+        let cluster = &mut start_with_config(create_pruning_config(1, INTERVAL))?;
+        let [mut first_log, mut log] = [1, 2].map(|nonce| open_log(cluster, nonce));
+        let dependency = sign_operation(&mut first_log, &[], b"dependency");
+        let staged = sign_operation(&mut log, &[first_log.head()], b"staged");
+        assert_eq!(cluster.import_batch(HUB, &staged)?, Ok(()));
+        run_seconds(cluster, 2)?;
+        let backup = cluster.back_up_disk(HUB);
+        if is_confirmed {
+            assert_eq!(cluster.import_batch(HUB, &dependency)?, Ok(()));
+        }
+        retire_logs(cluster)?;
+        run_seconds(cluster, 30)?;
+        let records = cluster.export_bundle(HUB)?;
+        cluster.restore_disk(HUB, &backup);
+        cluster.start_node(HUB)?;
+        cluster.run_for(TIMEOUT)?;
+        let count_detached =
+            |cluster: &Cluster| cluster.get_storage(HUB).unwrap().get_detached_entry_count();
+        assert_eq!(count_detached(cluster), 1);
+        cluster.trust_disk(HUB)?;
+        for record in records.into_iter().rev() {
+            if let Ok(Message::Checkpoints(_)) = Message::decode(&record) {
+                cluster
+                    .run_command(HUB, Request::BackfillRecord(record))?
+                    .unwrap();
+            }
+        }
+        cluster.run_until(TIMEOUT, |cluster| count_detached(cluster) == 0)?;
+        assert_eq!(
+            get_status(cluster, HUB).staged_entry_count,
+            u64::from(!is_confirmed)
+        );
+        assert_eq!(cluster.import_batch(HUB, &dependency)?, Ok(()));
+        finish_scenario(cluster)?;
+        assert_eq!(cluster.chain().get_log_length(&log.head().log), 1);
+    }
+    Ok(())
+}
+
+fn create_pruning_config(hub_count: usize, retained_entry_count: u64) -> kumo_sim::ClusterConfig {
+    let mut config = create_config(5);
+    (config.hub_count, config.confirmer_count) = (hub_count, hub_count);
+    config.snapshots.retained_entry_count = retained_entry_count;
+    config.snapshots.device_delay = std::time::Duration::ZERO;
+    config
+}
+
 fn has_all_checkpoints(cluster: &Cluster, node: NodeId) -> bool {
     get_status(cluster, node).checkpoint_count == cluster.chain().checkpoint_count()
 }
@@ -428,11 +480,7 @@ fn restore_hubs(
     retained_entry_count: u64,
     writer: NodeId,
 ) -> Result<Cluster, Violation> {
-    let mut config = create_config(5);
-    (config.hub_count, config.confirmer_count) = (hub_count, hub_count);
-    config.snapshots.retained_entry_count = retained_entry_count;
-    config.snapshots.device_delay = std::time::Duration::ZERO;
-    let mut cluster = start_with_config(config)?;
+    let mut cluster = start_with_config(create_pruning_config(hub_count, retained_entry_count))?;
     let lost_head = Head {
         length: 1,
         ..open_log(&cluster, 1).head()
