@@ -117,12 +117,22 @@ pub struct ClockState {
     pub is_confirmed: bool,
     /// What `reading` and the timestamps of entries add to a wrong wall clock.
     pub correction_ms: i64,
+    /// The hub's time at the last sample of any boot, plus the running time since then.
+    pub min_hub_time_ms: Option<i64>,
 }
 
 impl ClockState {
     /// What the hub's wall clock of `sample` shows more than this one, or 0 if this one is confirmed.
     pub fn get_hub_offset_ms(&self) -> i64 {
         (self.sample.filter(|_| !self.is_confirmed)).map_or(0, |sample| sample.compute_offset_ms())
+    }
+
+    /// Like [`Self::get_hub_offset_ms`]. Without a sample, it is by how much this clock is behind `min_hub_time_ms`.
+    pub fn estimate_hub_offset_ms(&self) -> i64 {
+        match (self.sample, self.min_hub_time_ms) {
+            (None, Some(time_ms)) => time_ms.saturating_sub(self.reading.time_ms).max(0),
+            _ => self.get_hub_offset_ms(),
+        }
     }
 
     /// Whether this clock or the hub's is wrong, and no correction has resolved that.

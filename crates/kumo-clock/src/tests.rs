@@ -370,3 +370,46 @@ fn a_device_takes_another_time_only_from_several_hubs_and_keeps_it_across_a_rebo
         assert_eq!(device.read_clock(1).reading.time_ms, HOUR_MS);
     }
 }
+
+#[test]
+fn a_device_keeps_an_only_hubs_time_across_a_reboot_until_its_next_sample() {
+    let (mut device, mut hub) = (Machine::new(9, -50 * HOUR_MS), Machine::new(1, 0));
+    device.contact_hub(&mut hub, 1);
+    (device.tracker).start_process(Some("second boot".into()), ClockId([8; 8]));
+    let state = device.read_clock(2);
+    assert_eq!(
+        (state.correction_ms, state.estimate_hub_offset_ms()),
+        (0, 49 * HOUR_MS)
+    );
+    hub.wall_error_ms = device.wall_error_ms;
+    device.contact_hub(&mut hub, 3);
+    (device.tracker).start_process(Some("third boot".into()), ClockId([7; 8]));
+    assert_eq!(device.read_clock(4).estimate_hub_offset_ms(), 0);
+}
+
+#[test]
+fn only_a_date_that_the_uncorrected_clock_has_shown_removes_the_correction() {
+    for (correction_hours, date_hour, expected_hour) in [
+        (40, None, 50),
+        (40, Some(49), 50),
+        (40, Some(9), 10),
+        (-40, None, 50),
+        (-40, Some(89), 90),
+    ] {
+        let time = Time {
+            wall_clock_ms: 50 * HOUR_MS,
+            clock: Some(ClockState {
+                correction_ms: correction_hours * HOUR_MS,
+                ..Machine::new(9, 0).read_clock(50)
+            }),
+            ..Time::default()
+        };
+        let time = time.select_for_date(|| date_hour.map(|hour: i64| hour * HOUR_MS));
+        assert_eq!(time.wall_clock_ms, expected_hour * HOUR_MS);
+        let offset_ms = time.clock.unwrap().estimate_hub_offset_ms();
+        assert_eq!(
+            time.wall_clock_ms + offset_ms,
+            expected_hour.max(50) * HOUR_MS
+        );
+    }
+}

@@ -14,12 +14,19 @@ pub struct Time {
 }
 
 impl Time {
-    /// If the wall clock is corrected and `is_needed`, returns the time of the uncorrected one, with a clock id of its own.
-    pub fn remove_correction_if(mut self, is_needed: impl FnOnce() -> bool) -> Self {
+    /// Returns the time for an entry whose earliest date is the result of `find_date_ms`. If a user may have read that
+    /// from the uncorrected wall clock, it is the time of that clock, with a clock id of its own.
+    pub fn select_for_date(mut self, find_date_ms: impl FnOnce() -> Option<i64>) -> Self {
         if let Some(state) = &mut self.clock
             && state.correction_ms != 0
-            && is_needed()
+            && find_date_ms().is_some_and(|date_ms| {
+                let uncorrected_ms = self.wall_clock_ms.saturating_sub(state.correction_ms);
+                // A clock that is ahead has shown every earlier time too.
+                state.correction_ms < 0
+                    || date_ms <= uncorrected_ms.saturating_add_unsigned(crate::MAX_STEP_MS)
+            })
         {
+            state.min_hub_time_ms = state.min_hub_time_ms.max(Some(state.reading.time_ms));
             let correction_ms = std::mem::take(&mut state.correction_ms);
             let sample_ms = state.sample.as_mut().map(|sample| &mut sample.local_ms);
             for time_ms in [&mut self.wall_clock_ms, &mut state.reading.time_ms]

@@ -53,6 +53,9 @@ pub struct ClockTracker {
     /// Only a device has one.
     #[serde(default)]
     min_time: Option<MinTime>,
+    /// Like `min_time`, from the last sample alone. It may be wrong, so it corrects no timestamp.
+    #[serde(default)]
+    min_hub_time: Option<MinTime>,
     /// See [`Self::suspend_correction`].
     #[serde(skip)]
     is_correction_suspended: bool,
@@ -63,7 +66,8 @@ impl ClockTracker {
     pub fn start_process(&mut self, boot_id: Option<String>, random_id: ClockId) {
         if boot_id.is_none() || boot_id != self.boot_id {
             self.current = None;
-            self.min_time.iter_mut().for_each(MinTime::record_reboot);
+            (self.min_time.iter_mut().chain(&mut self.min_hub_time))
+                .for_each(MinTime::record_reboot);
         }
         (self.boot_id, self.next_id) = (boot_id, random_id);
     }
@@ -77,7 +81,7 @@ impl ClockTracker {
     /// Returns to the wall clock, and forgets the lower bound. A hub calls it, since devices take its clock for an
     /// independent one.
     pub fn end_correction(&mut self) {
-        self.min_time = None;
+        (self.min_time, self.min_hub_time) = (None, None);
         (self.current)
             .take_if(|current| current.correction_ms != 0 || current.next_correction_ms.is_some());
     }
@@ -87,7 +91,7 @@ impl ClockTracker {
     pub fn read_clock(&mut self, system: SystemReading) -> ClockState {
         let origin_ms = system.compute_origin_ms();
         (self.current).take_if(|current| current.origin_ms.abs_diff(origin_ms) > MAX_STEP_MS);
-        if let Some(min_time) = &mut self.min_time {
+        for min_time in self.min_time.iter_mut().chain(&mut self.min_hub_time) {
             min_time.record_reading(system.boot_clock_ms);
         }
         let current = self.current.get_or_insert_with(|| {
@@ -113,6 +117,7 @@ impl ClockTracker {
                     .or(current.sample.map(|sample| sample.shows_agreement()))
                     .unwrap_or(false),
             correction_ms: current.correction_ms,
+            min_hub_time_ms: self.min_hub_time.as_ref().map(MinTime::compute_time_ms),
         }
     }
 
@@ -213,10 +218,11 @@ impl ClockTracker {
         };
         let takes_hub_time = shows_wrong_clock
             && (has_majority || (is_behind(wall_clock_ms) && !is_behind(sample.hub.time_ms)));
+        let time_ms = sample.hub.time_ms.saturating_sub(sample.error_ms.into());
+        let boot_clock_ms = wall_clock_ms.saturating_sub(current.origin_ms);
+        self.min_hub_time = Some(MinTime::new(time_ms, boot_clock_ms));
         if takes_hub_time || error_ms.unsigned_abs() <= MAX_STEP_MS {
-            let time_ms = sample.hub.time_ms.saturating_sub(sample.error_ms.into());
-            let boot_clock_ms = wall_clock_ms.saturating_sub(current.origin_ms);
-            self.min_time = Some(MinTime::new(time_ms, boot_clock_ms));
+            self.min_time.clone_from(&self.min_hub_time);
         }
         let is_inexact =
             sample.compute_offset_ms().unsigned_abs() > MAX_STEP_MS + u64::from(sample.error_ms);

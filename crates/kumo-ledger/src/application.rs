@@ -410,8 +410,19 @@ impl Application for Ledger {
         FrozenLedger.may_exceed_row_limit(bytes, outcome, writer, rows)
     }
 
-    fn has_absolute_time(&self, bytes: &[u8]) -> bool {
-        crate::names::iter_fields(bytes).any(|(tag, _)| tag == crate::tag::OCCURRED_AT)
+    fn find_absolute_time_ms(&self, bytes: &[u8]) -> Option<i64> {
+        // The expiry date of a `lot.set` has the same tag.
+        let mut is_expiry_date_next = false;
+        let times = crate::names::iter_fields(bytes).filter_map(|field| match field {
+            (crate::tag::OCCURRED_AT, kumo_log::field::Value::Integer(time)) => {
+                (!std::mem::take(&mut is_expiry_date_next)).then_some(time)
+            }
+            (tag, _) => {
+                is_expiry_date_next |= tag == crate::tag::LOT_SET;
+                None
+            }
+        });
+        i64::try_from(times.min()?.saturating_mul(1000)).ok()
     }
 
     fn may_use_escrow(&self, bytes: &[u8]) -> bool {

@@ -299,10 +299,10 @@ pub trait Application: Send + Sync + 'static {
         None
     }
 
-    /// Whether the client's `operation` has an absolute time. Its user may have read that from a wrong wall clock, so
-    /// the entry gets the time of that clock instead of the corrected one.
-    fn has_absolute_time(&self, _operation: &[u8]) -> bool {
-        false
+    /// Returns the earliest absolute time in the client's `operation`. If its user may have read that from a wrong wall
+    /// clock, the entry gets the time of that clock instead of the corrected one.
+    fn find_absolute_time_ms(&self, _operation: &[u8]) -> Option<i64> {
+        None
     }
 
     /// Whether `operation` could reduce what was set aside for its writer. While such an operation is

@@ -30,8 +30,8 @@ pub enum ViewError {
     /// Unconfirmed entries, or the rows of a snapshot, could not be loaded.
     #[error("cannot load entries: {0}")]
     Load(String),
-    /// A local operation uses more rows than a node should hold in memory together.
-    #[error("the operation uses more than {} MiB of stored values or writes more than {} MiB, or may do so after a merge; divide it into smaller ones", crate::write::MAX_OPERATION_VALUE_BYTES >> 20, crate::MAX_WRITTEN_BYTES >> 20)]
+    /// A local operation uses more rows than a node should hold in memory together, or its write scans too many.
+    #[error("the operation uses more than {} MiB of stored values or writes more than {} MiB, or may do so after a merge, or its request scans more than {} rows; divide it into smaller ones", crate::write::MAX_OPERATION_VALUE_BYTES >> 20, crate::MAX_WRITTEN_BYTES >> 20, crate::write::MAX_SCANNED_ROW_COUNT)]
     RowsTooLarge,
     /// The unconfirmed entries exceed their memory budget, because writing them to disk fails for this cause.
     #[error("unconfirmed entries fill their memory budget, and cannot be moved to disk: {0}")]

@@ -21,6 +21,8 @@ use crate::{
 const MAX_TABLE_VALUE_BYTES: usize = 32 << 20;
 /// The most bytes of values that one new operation adds to the table. Earlier releases hold them in memory together.
 pub(crate) const MAX_OPERATION_VALUE_BYTES: usize = 128 << 20;
+/// A write scans no further rows once it has scanned this many, since it blocks the core thread.
+pub(crate) const MAX_SCANNED_ROW_COUNT: usize = 1_000_000;
 
 /// What the published view does with one new operation.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -59,6 +61,8 @@ pub struct WriteGuard<'a> {
     tracker: ChangeTracker,
     declared: DeclaredSlots,
     outcomes: Vec<OutcomeCode>,
+    /// What remains of [`MAX_SCANNED_ROW_COUNT`].
+    scan_budget: usize,
     /// The offsets of the rejected operations that may use escrow.
     escrow_rejections: Vec<u64>,
 }
@@ -100,6 +104,7 @@ impl<'a> WriteGuard<'a> {
             tracker: ChangeTracker::default(),
             declared: DeclaredSlots::default(),
             outcomes: Vec::new(),
+            scan_budget: MAX_SCANNED_ROW_COUNT,
             escrow_rejections: Vec::new(),
             published,
         })
@@ -221,6 +226,7 @@ impl<'a> WriteGuard<'a> {
         self.rows = self.published.build_latest_stack();
         (self.executor, self.tracker) = (self.executor.clone_empty(), ChangeTracker::default());
         self.outcomes.clear();
+        self.scan_budget = MAX_SCANNED_ROW_COUNT;
         self.escrow_rejections.clear();
     }
 
@@ -238,7 +244,7 @@ impl<'a> WriteGuard<'a> {
     pub fn set_clock(&mut self, clock: Option<kumo_clock::ClockState>) {
         self.has_unconfirmed_clock = clock.is_some_and(|clock| !clock.is_confirmed)
             && self.chain().confirmers().keys[..] != [self.header.writer];
-        self.clock_offset_ms = clock.map_or(0, |clock| clock.get_hub_offset_ms());
+        self.clock_offset_ms = clock.map_or(0, |clock| clock.estimate_hub_offset_ms());
     }
 
     /// The `observed_count` of the next entry's tag.
@@ -391,10 +397,12 @@ impl<'a> WriteGuard<'a> {
             may_be_duplicate: request == Some(Request::Duplicate),
             ..context
         };
+        self.executor.table.scan_budget = Some(self.scan_budget);
         let Preparation {
             operation: prepared,
             refusal,
         } = (self.executor).prepare_operation(&context, operation, declared, &self.rows, view)?;
+        self.scan_budget = self.executor.table.scan_budget.take().unwrap_or(0);
         if refusal.is_some() {
             operation.clone_into(&mut self.shared.refused_operation.lock());
         }

@@ -69,11 +69,14 @@ impl Preparer<'_> {
                 .filter(|&expires_on| expires_on < day && type_tag != tag::STOCK_ADJUST)
             {
                 let date = kumo_schema::format_date(expires_on).unwrap_or_default();
+                let is_disputed = movement.options.occurred_at.is_none()
+                    && (self.now().min(self.get_hub_time())) / SECONDS_PER_DAY <= expires_on;
+                let advice = match is_disputed {
+                    true => "this node's clock and its hub's disagree on that, so check both",
+                    false => "`stock.adjust` disposes of it",
+                };
                 self.executor.reject(LOT_EXPIRED, || {
-                    format!(
-                        "{} expired on {date}; `stock.adjust` disposes of it",
-                        describe_stock(key)
-                    )
+                    format!("{} expired on {date}; {advice}", describe_stock(key))
                 });
             }
             // An outflow that a count includes takes nothing from the shelf.

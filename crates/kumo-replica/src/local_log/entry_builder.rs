@@ -2,6 +2,7 @@
 
 use std::borrow::Cow;
 
+use kumo_clock::{ClockState, Time};
 use kumo_log::{Entries, EntriesBuilder, EntryFields, Head, MAX_ENTRY_BYTES, MAX_HEADS, Payload};
 use kumo_view::{Evaluation, Reason, ViewError, WriteGuard};
 
@@ -16,14 +17,13 @@ pub(super) fn build_entries(
     guard: &mut WriteGuard<'_>,
     write: &Write<'_>,
     requests: &RequestEncoder,
-    timestamp_ms: i64,
+    time: Time,
     heads: &[Head],
-    mut attach_evidence: impl FnMut(&[u8]) -> Option<Vec<u8>>,
+    mut attach_evidence: impl FnMut(&[u8], ClockState) -> Option<Vec<u8>>,
 ) -> Result<Entries, RequestError> {
     guard.check_memory_budget()?;
     let heads = add_earlier_logs(guard, heads);
     let mut heads = &heads[..];
-    guard.set_timestamp_ms(timestamp_ms);
     guard.set_has_precheck(write.precheck);
     guard.prefetch(write.operations.iter().map(Vec::as_slice))?;
     let mut builder = EntriesBuilder::default();
@@ -36,6 +36,10 @@ pub(super) fn build_entries(
             ViewError::RowsTooLarge => RequestError::RowsTooLarge { index },
             error => RequestError::from(error),
         };
+        let time = time.select_for_date(|| guard.application().find_absolute_time_ms(operation));
+        let timestamp_ms = time.compute_timestamp_ms();
+        guard.set_timestamp_ms(timestamp_ms);
+        guard.set_clock(time.clock);
         let (operation, request) = requests.encode_request(guard, operation, index as u64)?;
         let evaluation = (guard.evaluate_request(&operation, request)).map_err(convert_error)?;
         let bytes = evaluation.prepared.as_deref().unwrap_or(&operation);
@@ -50,7 +54,7 @@ pub(super) fn build_entries(
             check_evaluation(guard, &evaluation, bytes, index)?;
         }
         (guard.check_row_limit(bytes, evaluation.outcome)).map_err(convert_error)?;
-        let with_evidence = attach_evidence(bytes);
+        let with_evidence = time.clock.and_then(|clock| attach_evidence(bytes, clock));
         let start = builder.byte_count();
         builder.push(&EntryFields {
             timestamp_ms,

@@ -185,15 +185,9 @@ impl LocalWriter {
         if let Some(reply) = requests.find_reloaded_write(storage, &mut guard, &write)? {
             return Ok(reply);
         }
-        let time = env.time().remove_correction_if(|| {
-            (write.operations.iter())
-                .any(|operation| view.application().has_absolute_time(operation))
-        });
-        let timestamp_ms = time.compute_timestamp_ms();
-        let (mut evidence_schedule, clock) = (self.evidence_schedule, time.clock);
-        guard.set_clock(clock);
-        let attach_evidence = |operation: &[u8]| {
-            evidence_schedule.attach_if_due(head.log, clock?, |evidence| {
+        let mut evidence_schedule = self.evidence_schedule;
+        let attach_evidence = |operation: &[u8], clock| {
+            evidence_schedule.attach_if_due(head.log, clock, |evidence| {
                 view.application()
                     .attach_clock_evidence(operation, evidence)
             })
@@ -202,7 +196,7 @@ impl LocalWriter {
             &mut guard,
             &write,
             &requests,
-            timestamp_ms,
+            env.time(),
             &heads,
             attach_evidence,
         )?;

@@ -156,6 +156,8 @@ pub(crate) struct SlotTable {
     loaded_count: usize,
     /// The keys of the slots that existed at the last [`Self::list_keys`], which are distinct.
     sorted_keys: BTreeSet<Vec<u8>>,
+    /// While a local operation is prepared, the number of rows that its write may still scan.
+    pub scan_budget: Option<usize>,
 }
 
 impl SlotTable {

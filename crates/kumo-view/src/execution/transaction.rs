@@ -125,7 +125,11 @@ impl Transaction for SlotTransaction<'_> {
     }
 
     fn list_written_keys(&mut self, prefix: &[u8]) -> Result<Vec<Vec<u8>>, ViewError> {
+        if self.table.scan_budget == Some(0) {
+            return Err(ViewError::RowsTooLarge);
+        }
         let mut keys = self.table.list_keys(prefix);
+        let slot_count = keys.len();
         // A large write has moved its earlier changes from the table to `base`.
         Rows::scan(self.base, prefix, None, &mut |key, _| {
             if !key.starts_with(prefix) {
@@ -134,6 +138,9 @@ impl Transaction for SlotTransaction<'_> {
             keys.push(key.to_vec());
             ControlFlow::Continue(())
         })?;
+        if let Some(budget) = &mut self.table.scan_budget {
+            *budget = budget.saturating_sub(slot_count.max(keys.len() - slot_count));
+        }
         Ok(keys)
     }
 

@@ -152,6 +152,7 @@ impl SimulatedClocks {
                     sample,
                     is_confirmed: true,
                     correction_ms: 0,
+                    min_hub_time_ms: None,
                 });
             }
             tokio::time::sleep(SAMPLE_POLL_INTERVAL).await;

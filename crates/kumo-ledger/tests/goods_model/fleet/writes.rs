@@ -101,7 +101,7 @@ impl Fleet {
             clock: Some(node_clock),
             ..Default::default()
         };
-        let time = time.remove_correction_if(|| Ledger.has_absolute_time(write.operation));
+        let time = time.select_for_date(|| Ledger.find_absolute_time_ms(write.operation));
         let (wall_clock_ms, clock) = (time.wall_clock_ms, time.clock.unwrap());
         let (log, checkpoint_count) = (node.log, node.disk.checkpoint_count);
         let id = EntryId {
