@@ -56,6 +56,16 @@ impl ClockSample {
         self.compute_offset_ms().unsigned_abs() <= MAX_STEP_MS
     }
 
+    /// Whether most of `samples`, and at least two, have about this one's offset.
+    pub(crate) fn has_majority(&self, samples: &[Self]) -> bool {
+        let count = (samples.iter().filter(|other| self.has_same_offset(other))).count();
+        count > 1 && 2 * count > samples.len()
+    }
+
+    pub(crate) fn has_same_offset(&self, other: &Self) -> bool {
+        self.compute_offset_ms().abs_diff(other.compute_offset_ms()) <= crate::MAX_UNCORRECTED_MS
+    }
+
     /// The sample that a round trip at `local_ms` would have given.
     pub(crate) fn extrapolate_to(&self, local_ms: i64) -> Self {
         let drift_ms = u32::try_from(compute_drift_ms(self.local_ms, local_ms));
@@ -106,6 +116,16 @@ impl ClockEvidence {
     }
 }
 
+/// The latest time that a clock has shown just before or after a step. Its earlier timestamps cannot be compared with a
+/// date up to that time.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClockSteps {
+    /// For this node's wall clock.
+    pub own_time_ms: Option<i64>,
+    /// For that of the hub which it samples.
+    pub hub_time_ms: Option<i64>,
+}
+
 /// A node's clock at one instant, and what verifies it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ClockState {
@@ -119,6 +139,8 @@ pub struct ClockState {
     pub correction_ms: i64,
     /// The hub's time at the last sample of any boot, plus the running time since then.
     pub min_hub_time_ms: Option<i64>,
+    /// The steps that this node has seen.
+    pub steps: ClockSteps,
 }
 
 impl ClockState {

@@ -20,11 +20,28 @@ impl HubSamples {
     /// Whether the wall clock of `clock` agrees with that of another hub. Returns `None` if it has sampled none.
     pub fn agrees_with_peer(&self, clock: ClockId) -> Option<bool> {
         // Each reading of the clock calls this, and the newest sample usually decides it.
+        Some(
+            self.iter_newest(clock)?
+                .any(|sample| sample.shows_agreement()),
+        )
+    }
+
+    /// What most other hubs, and at least two, show more than the wall clock of `clock`, if none agrees with that.
+    pub fn find_majority_offset_ms(&self, clock: ClockId) -> Option<i64> {
+        let samples = Vec::from_iter(self.iter_newest(clock)?);
+        let sample = samples
+            .iter()
+            .find(|sample| sample.has_majority(&samples))?;
+        (!samples.iter().any(ClockSample::shows_agreement)).then(|| sample.compute_offset_ms())
+    }
+
+    /// Returns the newest sample of each hub clock, or `None` if `clock` has sampled none.
+    fn iter_newest(&self, clock: ClockId) -> Option<impl Iterator<Item = ClockSample>> {
         let mut samples = self
             .samples
             .iter()
             .rev()
-            .take_while(|(local, _)| *local == clock)
+            .take_while(move |(local, _)| *local == clock)
             .peekable();
         // Clocks drift, so only each hub's newest sample counts, and none of a clock that is no longer sampled.
         let min_time_ms =
@@ -32,8 +49,9 @@ impl HubSamples {
         let mut hub_clocks = BTreeSet::new();
         Some(
             samples
-                .take_while(|(_, sample)| sample.local_ms >= min_time_ms)
-                .any(|(_, sample)| hub_clocks.insert(sample.hub.clock) && sample.shows_agreement()),
+                .map(|&(_, sample)| sample)
+                .take_while(move |sample| sample.local_ms >= min_time_ms)
+                .filter(move |sample| hub_clocks.insert(sample.hub.clock)),
         )
     }
 

@@ -19,7 +19,7 @@ mod time;
 mod tracker;
 
 pub use evidence::{
-    ClockEvidence, ClockId, ClockReading, ClockSample, ClockState, EvidenceSchedule,
+    ClockEvidence, ClockId, ClockReading, ClockSample, ClockState, ClockSteps, EvidenceSchedule,
 };
 pub use hub_samples::HubSamples;
 pub use map::{ClockMap, TimeDifference, Timestamp, WriterClock};

@@ -413,3 +413,41 @@ fn only_a_date_that_the_uncorrected_clock_has_shown_removes_the_correction() {
         );
     }
 }
+
+#[test]
+fn a_hub_takes_an_offset_only_from_two_peers_that_agree() {
+    for (peer_hours, expected_hours) in [
+        (&[5][..], None),
+        (&[5, 5], Some(5)),
+        (&[5, 9], None),
+        (&[0, 5, 5], None),
+    ] {
+        let mut hub = Machine::new(9, 0);
+        for (number, hours) in (1..).zip(peer_hours) {
+            hub.sample_peer_hub(&mut Machine::new(number, hours * HOUR_MS), 1);
+        }
+        let clock = hub.read_clock(1).reading.clock;
+        let offset_ms = hub.tracker.hub_samples().find_majority_offset_ms(clock);
+        assert_eq!(
+            offset_ms,
+            expected_hours.map(|hours: i64| hours * HOUR_MS),
+            "{peer_hours:?}"
+        );
+    }
+}
+
+#[test]
+fn a_hub_and_its_device_record_the_later_time_of_a_step() {
+    for (error_hours, expected_hour) in [(-3, 2), (3, 5)] {
+        let (mut device, mut hub) = (Machine::new(9, 0), Machine::new(1, error_hours * HOUR_MS));
+        device.contact_hub(&mut hub, 1);
+        assert_eq!(device.read_clock(1).steps, ClockSteps::default());
+        hub.wall_error_ms = 0;
+        device.contact_hub(&mut hub, 2);
+        let times_ms = [
+            hub.read_clock(3).steps.own_time_ms,
+            device.read_clock(3).steps.hub_time_ms,
+        ];
+        assert_eq!(times_ms, [Some(expected_hour * HOUR_MS); 2]);
+    }
+}

@@ -5,7 +5,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::min_time::MinTime;
 use crate::{
-    ClockId, ClockReading, ClockSample, ClockState, HubSamples, MAX_STEP_MS, MAX_UNCORRECTED_MS,
+    ClockId, ClockReading, ClockSample, ClockState, ClockSteps, HubSamples, MAX_STEP_MS,
+    MAX_UNCORRECTED_MS,
 };
 
 /// A simultaneous reading of the operating system's clocks.
@@ -56,6 +57,8 @@ pub struct ClockTracker {
     /// Like `min_time`, from the last sample alone. It may be wrong, so it corrects no timestamp.
     #[serde(default)]
     min_hub_time: Option<MinTime>,
+    #[serde(default)]
+    steps: ClockSteps,
     /// See [`Self::suspend_correction`].
     #[serde(skip)]
     is_correction_suspended: bool,
@@ -90,7 +93,14 @@ impl ClockTracker {
     /// starts a new clock.
     pub fn read_clock(&mut self, system: SystemReading) -> ClockState {
         let origin_ms = system.compute_origin_ms();
-        (self.current).take_if(|current| current.origin_ms.abs_diff(origin_ms) > MAX_STEP_MS);
+        if let Some(previous) =
+            (self.current).take_if(|current| current.origin_ms.abs_diff(origin_ms) > MAX_STEP_MS)
+            && previous.origin_ms.abs_diff(origin_ms) > MAX_UNCORRECTED_MS
+            && !self.is_correction_suspended
+        {
+            let time_ms = (previous.origin_ms.max(origin_ms)).saturating_add(system.boot_clock_ms);
+            self.steps.own_time_ms = self.steps.own_time_ms.max(Some(time_ms));
+        }
         for min_time in self.min_time.iter_mut().chain(&mut self.min_hub_time) {
             min_time.record_reading(system.boot_clock_ms);
         }
@@ -118,6 +128,7 @@ impl ClockTracker {
                     .unwrap_or(false),
             correction_ms: current.correction_ms,
             min_hub_time_ms: self.min_hub_time.as_ref().map(MinTime::compute_time_ms),
+            steps: self.steps,
         }
     }
 
@@ -154,17 +165,7 @@ impl ClockTracker {
         sample: ClockSample,
         samples: &[ClockSample],
     ) {
-        let has_majority = |sample: &ClockSample| {
-            let count = (samples.iter())
-                .filter(|other| {
-                    other
-                        .compute_offset_ms()
-                        .abs_diff(sample.compute_offset_ms())
-                        <= MAX_UNCORRECTED_MS
-                })
-                .count();
-            count > 1 && 2 * count > samples.len()
-        };
+        let has_majority = |sample: &ClockSample| sample.has_majority(samples);
         let sample = *(samples.iter().find(|other| has_majority(other)))
             .or_else(|| samples.iter().find(|other| !self.shows_wrong_clock(other)))
             .unwrap_or(&sample);
@@ -173,6 +174,11 @@ impl ClockTracker {
         };
         if current.id != clock || current.is_contradicted {
             return;
+        }
+        if let Some(last) = current.sample.filter(|last| !last.has_same_offset(&sample)) {
+            let time_ms =
+                (last.extrapolate_to(sample.local_ms).hub.time_ms).max(sample.hub.time_ms);
+            self.steps.hub_time_ms = self.steps.hub_time_ms.max(Some(time_ms));
         }
         let has_writes = std::mem::take(&mut current.has_writes_since_sample);
         match current.sample {

@@ -55,7 +55,7 @@ pub(crate) async fn save_automatic_writes(
         {
             continue;
         }
-        let offset_ms = node.read_clock_state().get_hub_offset_ms();
+        let offset_ms = node.read_hub_offset_ms();
         let (start, now_ms) = (
             Instant::now(),
             node.read_wall_clock_ms().saturating_add(offset_ms),

@@ -240,10 +240,21 @@ impl<'a> WriteGuard<'a> {
         self.has_precheck = has_precheck;
     }
 
-    /// Sets the clock that stamps the next entries. That of an only confirmer needs no confirmation.
-    pub fn set_clock(&mut self, clock: Option<kumo_clock::ClockState>) {
-        self.has_unconfirmed_clock = clock.is_some_and(|clock| !clock.is_confirmed)
-            && self.chain().confirmers().keys[..] != [self.header.writer];
+    /// Sets the clock that stamps the next entries. That of an only confirmer needs no confirmation, so its counts may
+    /// have wrong times. A date of `operation` that precedes a step of that clock therefore counts as unconfirmed.
+    pub fn set_clock(&mut self, clock: Option<kumo_clock::ClockState>, operation: &[u8]) {
+        let precedes_step = |step_ms: Option<i64>| {
+            step_ms.is_some_and(|step_ms| {
+                (self.application().find_absolute_time_ms(operation))
+                    .is_some_and(|date_ms| date_ms <= step_ms)
+            })
+        };
+        self.has_unconfirmed_clock =
+            clock.is_some_and(|clock| match self.chain().confirmers().keys[..] {
+                [key] if key == self.header.writer => precedes_step(clock.steps.own_time_ms),
+                [_] => !clock.is_confirmed || precedes_step(clock.steps.hub_time_ms),
+                _ => !clock.is_confirmed,
+            });
         self.clock_offset_ms = clock.map_or(0, |clock| clock.estimate_hub_offset_ms());
     }
 

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use kumo_documents::report::REPORT_COLUMNS;
 use kumo_documents::spreadsheet::CsvExport;
-use kumo_ledger::query::{HoldItem, SiteItem};
+use kumo_ledger::query::{CatalogueItem, HoldItem, SiteItem};
 use reqwest::Method;
 use serde::Serialize;
 use serde_json::{Value, json};
@@ -134,6 +134,37 @@ pub async fn print_site_report(
     )?)
 }
 
+/// Fails if a hold of `item` and `lot` would miss the intended goods. The lot itself may arrive later.
+async fn check_hold_names(client: &Client, item: &str, lot: &str) -> Result<()> {
+    let mut lots = Vec::new();
+    for path in ["/v1/stock", "/v1/handoffs"] {
+        let add_lot =
+            |row: Value| lots.extend(row["lot"].as_str().map(kumo_documents::normalize_name));
+        client.visit_items(path, &[("item", item)], add_lot).await?;
+    }
+    let mut is_known = !lots.is_empty();
+    client
+        .visit_items("/v1/items", &[("item", item)], |_: CatalogueItem| {
+            is_known = true
+        })
+        .await?;
+    ensure!(
+        is_known,
+        "nothing was saved: this node knows no item {item:?}; give its code, which `kumo items` lists"
+    );
+    match lots
+        .iter()
+        .find(|other| other.to_lowercase() == lot.to_lowercase())
+    {
+        Some(other) if !lots.iter().any(|other| other == lot) => {
+            anyhow::bail!(
+                "nothing was saved: {item:?} has no lot {lot:?}, but has the lot {other:?}"
+            )
+        }
+        _ => Ok(()),
+    }
+}
+
 pub async fn print_recall(
     client: &Client,
     arguments: RecallArguments,
@@ -155,6 +186,7 @@ pub async fn print_recall(
             .map(|hold| json!({"type": "lot.release", "hold": hold})),
     );
     if arguments.hold && hold_names.is_empty() {
+        check_hold_names(client, &item, &lot).await?;
         let hold = hex::encode(kumo_node::generate_random_bytes::<8>());
         operations.push(json!({"type": "lot.hold", "hold": hold, "item": item, "lot": lot}));
     }

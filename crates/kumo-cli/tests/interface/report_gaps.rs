@@ -156,3 +156,19 @@ fn a_report_of_an_unknown_site_fails() {
         );
     }
 }
+
+#[test]
+fn a_recall_holds_no_mistyped_item_or_lot() {
+    let hub = TestNode::start_founder();
+    hub.write_confirmed(&[
+        json!({"type": "item.set", "item": "ins", "name": "Insulin"}),
+        json!({"type": "stock.receive", "site": "north", "item": "ins", "lot": "L1", "quantity": 4}),
+    ]);
+    let list_arguments = |item, lot| ["recall", "--item", item, "--lot", lot, "--hold"];
+    hub.assert_command_fails(&list_arguments("Insulin", "L1"), b"", "no item \"Insulin\"");
+    hub.assert_command_fails(&list_arguments("ins", "l1"), b"", "has the lot \"L1\"");
+    assert_eq!(hub.get_items("/v1/holds"), json!([]));
+    for lot in ["L1", "L2"] {
+        assert_eq!(hub.run_json(&list_arguments("ins", lot))["held"], true);
+    }
+}

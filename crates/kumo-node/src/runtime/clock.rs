@@ -173,6 +173,17 @@ impl Node {
         self.shared().clock.offset_ms()
     }
 
+    /// Returns what the last sampled hub's clock shows more than this node's. On a hub, it is what most others do.
+    pub fn read_hub_offset_ms(&self) -> i64 {
+        let (clock, state) = (&self.shared().clock, self.read_clock_state());
+        (clock.with_tracker(|tracker| {
+            tracker
+                .hub_samples()
+                .find_majority_offset_ms(state.reading.clock)
+        }))
+        .unwrap_or_else(|| state.get_hub_offset_ms())
+    }
+
     /// Returns the clock that stamps new entries, and the sample that verifies it.
     pub fn read_clock_state(&self) -> ClockState {
         self.shared().clock.read_state()

@@ -39,7 +39,7 @@ pub(super) fn build_entries(
         let time = time.select_for_date(|| guard.application().find_absolute_time_ms(operation));
         let timestamp_ms = time.compute_timestamp_ms();
         guard.set_timestamp_ms(timestamp_ms);
-        guard.set_clock(time.clock);
+        guard.set_clock(time.clock, operation);
         let (operation, request) = requests.encode_request(guard, operation, index as u64)?;
         let evaluation = (guard.evaluate_request(&operation, request)).map_err(convert_error)?;
         let bytes = evaluation.prepared.as_deref().unwrap_or(&operation);

@@ -153,6 +153,7 @@ impl SimulatedClocks {
                     is_confirmed: true,
                     correction_ms: 0,
                     min_hub_time_ms: None,
+                    steps: Default::default(),
                 });
             }
             tokio::time::sleep(SAMPLE_POLL_INTERVAL).await;
