@@ -6,7 +6,7 @@ mod parts;
 use std::ops::Range;
 
 use anyhow::{Context, Result, bail, ensure};
-use kumo_ledger::audit::{CardLine, PrunedTargets};
+use kumo_ledger::audit::{CardLine, PrunedTargets, Successor};
 use kumo_ledger::operation::{Line, MovementKind, Target};
 use kumo_ledger::query::{self, ShipmentItem};
 use kumo_ledger::rows::{DecisionRow, decode_record};
@@ -69,6 +69,8 @@ pub struct Amendment {
     loss_site: Option<String>,
     /// If the line is a partial delivery, the most that it can expect.
     max_expected: Option<i64>,
+    /// The name of a partial delivery's shipment, if a later trip may have reused it.
+    reusable_name: Option<String>,
 }
 
 /// What remains in transit of a dispatched line.
@@ -149,6 +151,7 @@ impl Amendment {
                 .map(convert_name),
             transit: None,
             max_expected: None,
+            reusable_name: None,
             loss_site: match movement.kind {
                 MovementKind::Receipt(shipment) if movement.destination == Some(shipment.to) => {
                     Some(convert_name(shipment.to))
@@ -169,7 +172,7 @@ impl Amendment {
                 trip_positions: None,
             });
         }
-        amendment.max_expected = amendment.find_max_expected(reader, &movement, request.partial)?;
+        amendment.set_max_expected(reader, &movement, request.partial)?;
         Ok(amendment)
     }
 
@@ -249,6 +252,7 @@ impl Amendment {
         quantity: u64,
         receipt_card: &[CardLine],
         pruned_targets: &PrunedTargets,
+        loss_changes: &[Successor],
     ) -> Result<AmendmentDraft> {
         ensure!(
             quantity <= kumo_ledger::MAX_QUANTITY,
@@ -283,7 +287,10 @@ impl Amendment {
             !operations.is_empty(),
             "the entry already has the quantity {quantity}"
         );
-        operations.splice(..0, self.reduce_acknowledgments(reader, change)?);
+        operations.splice(
+            ..0,
+            self.reduce_acknowledgments(reader, change, loss_changes)?,
+        );
         if self.is_open_conflict {
             operations.push(json!({"type": "conflict.correct", "id": self.id.to_string()}));
         }

@@ -7,10 +7,11 @@ use kumo_ledger::query::{
     self, ConflictGroupItem, ConflictItem, GroupAction, GroupError, GroupRequest,
 };
 use kumo_ledger::reason::{CONDITION_FAILED, NOT_FOUND};
+use kumo_ledger::rows::DecisionRow;
 use kumo_log::batch::MAX_BATCH_BYTES;
 use kumo_log::{EntryId, Hash, codec};
 use kumo_node::{Idempotency, Node, NodeError, RequestError, SavedEntries, WriteOptions};
-use kumo_view::{ViewKind, ViewReader};
+use kumo_view::{Rows, ViewKind, ViewReader};
 use serde::Deserialize;
 use utoipa::{IntoParams, ToSchema};
 
@@ -209,6 +210,8 @@ async fn close_group(
         if reader.chain().is_log_known(&id.log, 0) && reader.get_log_length(&id.log) <= id.index {
             return Err(NodeError::UnknownEntry(id).into());
         }
+        let is_decided = reader.get(&DecisionRow::encode_key(id))?.is_some();
+        let pruned_error = reader.check_entry_known(id).err().filter(|_| !is_decided);
         let (lengths, digest) = (Lengths::from(&reader), reader.digest());
         let (node, fields) = (state.node.clone(), fields.clone());
         let operations = Cost::Heavy
@@ -242,7 +245,10 @@ async fn close_group(
             }
             // The group's state answers this request, whether or not a lost attempt has closed it.
             Err(error) if is_unsaved_key(&error) => {
-                return lengths.respond(Receipts::default());
+                return match pruned_error {
+                    Some(pruned) => Err(ApiError::from(pruned).with_doubt_of(&error)),
+                    None => lengths.respond(Receipts::default()),
+                };
             }
             // A concurrent entry has closed one of the conflicts.
             Err(

@@ -269,7 +269,7 @@ pub async fn draft_amendment(
     let request: AmendmentRequest =
         parse_json(&state.bodies.read_body(body, MAX_JSON_BYTES).await?)?;
     let reader = parameters?.read.open_view(&state).await?;
-    let (rows, quantity) = (reader.clone(), request.quantity);
+    let (rows, quantity, is_partial) = (reader.clone(), request.quantity, request.partial);
     let ids = Vec::from_iter(request.id.parse().ok());
     let targets = state
         .node
@@ -278,6 +278,15 @@ pub async fn draft_amendment(
     let mut amendment = Cost::Heavy
         .run(move || Amendment::load(&rows, &request, &targets).map_err(convert_document_error))
         .await?;
+    if let Some(search) = amendment.find_trip_search() {
+        let dispatches = state.node.search_history(&reader, search).await?;
+        (amendment.check_later_trips(&dispatches, is_partial)).map_err(convert_document_error)?;
+    }
+    let loss_changes =
+        match (amendment.find_loss_search(&reader, quantity)).map_err(convert_document_error)? {
+            Some(search) => state.node.search_history(&reader, search).await?,
+            None => Vec::new(),
+        };
     if let Some(names) = amendment.find_own_card() {
         let card = read_card(&state.node, &reader, names).await?;
         (amendment.check_own_card(&card)).map_err(convert_document_error)?;
@@ -296,7 +305,7 @@ pub async fn draft_amendment(
         .await?;
     respond_from_view(reader, Cost::Heavy, move |reader| {
         amendment
-            .build_draft(reader, quantity, &card, &targets)
+            .build_draft(reader, quantity, &card, &targets, &loss_changes)
             .map_err(convert_document_error)
     })
     .await

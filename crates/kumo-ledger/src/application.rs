@@ -12,7 +12,9 @@ use crate::operation::{
     Action, EARLIER_RULES_PERIOD, get_writer_period, is_known_duplicate, is_well_formed,
     visit_operations,
 };
-use crate::rows::{DecisionRow, LossParts, ReceiptRow, StockRow, Table, TransitRow, decode_record};
+use crate::rows::{
+    ConflictOrigin, DecisionRow, LossParts, ReceiptRow, StockRow, Table, TransitRow, decode_record,
+};
 use crate::rules::Executor;
 use crate::{names, tag};
 
@@ -299,6 +301,7 @@ impl Application for Ledger {
         match rules_version {
             ..FIRST_PERIOD_RULES_VERSION => &[],
             _ => &[
+                Table::ConflictOrigin as u8,
                 Table::LossParts as u8,
                 Table::OutdatedWriter as u8,
                 Table::Receipts as u8,
@@ -323,6 +326,9 @@ impl Application for Ledger {
             }
             table if table == Table::Decision as u8 => {
                 decode_record(value).is_ok_and(|row: DecisionRow| row.is_expired(period))
+            }
+            table if table == Table::ConflictOrigin as u8 => {
+                decode_record(value).is_ok_and(|row: ConflictOrigin| row.period < period - 1)
             }
             table if table == Table::LossParts as u8 => {
                 decode_record(value).is_ok_and(|row: LossParts| row.is_expired(period))

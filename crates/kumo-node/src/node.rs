@@ -164,6 +164,7 @@ impl Node {
             tokio::spawn(serve_enrolments(Arc::downgrade(&inner), requests));
         }
         let create_weak_node = || WeakNode(Arc::downgrade(&inner));
+        tokio::spawn(crate::recovery::watch_unmerged_writes(create_weak_node()));
         tokio::spawn(crate::hub_queries::serve_searches(create_weak_node()));
         tokio::spawn(crate::rules_upgrade::upgrade_rules_when_supported(
             create_weak_node(),
@@ -540,6 +541,10 @@ impl Node {
 
     fn has_unmerged_bundle(&self) -> bool {
         self.inner.unmerged_bundles.iter().any(|path| path.exists())
+    }
+
+    pub(crate) fn unmerged_writes(&self) -> &crate::recovery::UnmergedWrites {
+        &self.inner.unmerged_writes
     }
 
     fn check_unmerged_writes(&self) -> Result<(), NodeError> {

@@ -81,11 +81,8 @@ pub fn read_receipt(
             read_own_receipt(reader, id)
         }
         _ => {
-            let receipt = reader.get_receipt(id)?;
-            if receipt.is_none() && !reader.chain().is_log_known(&id.log, 0) {
-                reader.check_logs_of_history()?;
-            }
-            receipt.ok_or(NodeError::UnknownEntry(id))
+            reader.check_entry_known(id)?;
+            reader.get_receipt(id)?.ok_or(NodeError::UnknownEntry(id))
         }
     }
 }

@@ -335,6 +335,14 @@ impl ViewReader {
         }
     }
 
+    /// Fails if the view lacks the entry `id`, and that may be in a retired log which this node has forgotten.
+    pub fn check_entry_known(&self, id: EntryId) -> Result<(), ViewError> {
+        match id.index < self.get_log_length(&id.log) || self.chain().is_log_known(&id.log, 0) {
+            true => Ok(()),
+            false => self.check_logs_of_history(),
+        }
+    }
+
     /// The receipt of `id`, or `None` if the view does not have that entry.
     pub fn get_receipt(&self, id: EntryId) -> Result<Option<Receipt>, ViewError> {
         let indexes = id.index..id.index.saturating_add(1);
@@ -414,6 +422,7 @@ impl ViewReader {
 
     /// The operation `id`, or `None` if this view has no such operation.
     pub fn read_operation(&self, id: EntryId) -> Result<Option<OrderedOperation>, ViewError> {
+        self.check_entry_known(id)?;
         let outcomes = self.read_outcomes(id.log, id.index..id.index.saturating_add(1))?;
         let Some(ConfirmedOutcome { position, .. }) = outcomes.first() else {
             return Ok(None);

@@ -2,17 +2,14 @@
 //! version 6 does that by itself for its own acknowledgments.
 
 use anyhow::Result;
+use kumo_ledger::audit::{Successor, SuccessorFilter, SuccessorSearch};
 use kumo_ledger::operation::{Action, MovementKind, Target};
 use kumo_ledger::rows::{Table, decode_record};
-use kumo_ledger::tag;
 use kumo_log::EntryId;
 use kumo_view::{OrderedHistory, Rows, ViewReader};
 use serde_json::{Value, json};
 
 use super::{Amendment, read_decision_row};
-
-/// The search ends this many entries after the receipt.
-const MAX_SEARCH_DISTANCE: u64 = 1 << 22;
 
 /// A later change of the receipt's loss row.
 struct LossChange {
@@ -24,30 +21,51 @@ struct LossChange {
 }
 
 impl Amendment {
+    /// Returns the names and the balance of the loss row, if a `change` of the line's quantity withdraws a loss that
+    /// may have an acknowledgment of earlier rules.
+    fn find_loss_row(&self, reader: &ViewReader, change: i64) -> Result<Option<([&str; 3], i64)>> {
+        let withdrawn_loss = change.min(self.expected - self.quantity);
+        let Some(site) =
+            (self.loss_site.as_ref()).filter(|_| withdrawn_loss > 0 && !self.is_open_conflict)
+        else {
+            return Ok(None);
+        };
+        if reader.chain().genesis().rules_version >= kumo_ledger::RULES_VERSION_6 {
+            return Ok(None);
+        }
+        let names = [site, &self.item, &self.lot].map(String::as_str);
+        let value = reader.get(&Table::Loss.encode_key(&names.map(str::as_bytes)))?;
+        let balance: i64 = value.as_deref().map_or(Ok(0), decode_record)?;
+        // The rules reject any acknowledgment that leaves a negative row.
+        Ok((balance >= 0).then_some((names, balance)))
+    }
+
+    /// Returns the search for the `loss_changes` of [`Self::build_draft`], if it needs them.
+    pub fn find_loss_search(
+        &self,
+        reader: &ViewReader,
+        quantity: u64,
+    ) -> Result<Option<SuccessorSearch>> {
+        let row = self.find_loss_row(reader, (quantity as i64).saturating_sub(self.quantity))?;
+        Ok(row.map(|(names, _)| SuccessorSearch {
+            id: self.id,
+            filter: SuccessorFilter::LossChange(names.map(String::from)),
+        }))
+    }
+
     /// Returns the amendments of acknowledgments that must precede a `change` of the line's quantity.
     pub(super) fn reduce_acknowledgments(
         &self,
         reader: &ViewReader,
         change: i64,
+        loss_changes: &[Successor],
     ) -> Result<Vec<Value>> {
-        let loss = self.expected - self.quantity;
-        let withdrawn_loss = change.min(loss);
-        let Some(site) =
-            (self.loss_site.as_ref()).filter(|_| withdrawn_loss > 0 && !self.is_open_conflict)
-        else {
+        let Some((names, balance)) = self.find_loss_row(reader, change)? else {
             return Ok(Vec::new());
         };
-        if reader.chain().genesis().rules_version >= kumo_ledger::RULES_VERSION_6 {
-            return Ok(Vec::new());
-        }
-        let names = [site, &self.item, &self.lot].map(String::as_bytes);
-        let value = reader.get(&Table::Loss.encode_key(&names))?;
-        let balance: i64 = value.as_deref().map_or(Ok(0), decode_record)?;
-        // The rules reject any acknowledgment that leaves a negative row.
-        if balance < 0 {
-            return Ok(Vec::new());
-        }
-        let changes = self.list_later_changes(reader, names)?;
+        let loss = self.expected - self.quantity;
+        let withdrawn_loss = change.min(loss);
+        let changes = Self::list_later_changes(reader, names.map(str::as_bytes), loss_changes)?;
         // An acknowledgment belongs to this loss if it has the same quantity, or else if no newer loss precedes it.
         let exact_index = changes.iter().position(|change| change.delta == -loss);
         let (acknowledgments, unacknowledged_loss) = match exact_index {
@@ -79,18 +97,12 @@ impl Amendment {
         Ok(operations)
     }
 
-    /// Lists what the applied entries after this one add to the loss row with `names`.
+    /// Lists what the `entries` add to the loss row with `names`.
     fn list_later_changes(
-        &self,
         reader: &ViewReader,
         names: [&[u8]; 3],
+        entries: &[Successor],
     ) -> Result<Vec<LossChange>> {
-        let Some(start) = reader
-            .get_receipt(self.id)?
-            .map(|receipt| receipt.position + 1)
-        else {
-            return Ok(Vec::new());
-        };
         let sum_changes = |target: &Target<'_>, rules_version| {
             let mut sum = None;
             for operation in &target.operations {
@@ -104,24 +116,17 @@ impl Amendment {
             }
             sum
         };
-        let mut entries = Vec::new();
-        reader.visit_entries(start..start + MAX_SEARCH_DISTANCE, &mut |entry| {
-            if let Some(
-                &(tag::SHIPMENT_RECEIVE | tag::HANDOFF_ACCEPT | tag::LOSS_ACKNOWLEDGE | tag::BATCH),
-            ) = entry.operation.first()
-                && entry.outcome.is_applied()
-                && sum_changes(&Target::from_entry(entry.operation), entry.rules_version).is_some()
-            {
-                entries.push((entry.id, entry.operation.to_vec(), entry.rules_version));
-            }
-            Ok(())
-        })?;
         let periods = reader
             .describe_writer(Default::default(), reader.chain().checkpoint_count())
             .periods;
         let mut changes = Vec::new();
-        for (id, bytes, rules_version) in entries {
-            let (mut target, row) = (Target::from_entry(&bytes), read_decision_row(reader, id)?);
+        for &Successor {
+            id,
+            ref bytes,
+            rules_version,
+        } in entries
+        {
+            let (mut target, row) = (Target::from_entry(bytes), read_decision_row(reader, id)?);
             // The precheck refuses to amend an acknowledgment whose decisions may be forgotten.
             let is_recent = row.is_some() || target.writer_period >= periods.current() - 1;
             let row = row.unwrap_or_default();

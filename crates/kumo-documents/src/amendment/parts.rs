@@ -1,23 +1,23 @@
 //! Recognizes a partial delivery, whose `expected` was copied from its quantity and is amended with it.
 
 use anyhow::{Result, ensure};
+use kumo_ledger::audit::{Successor, SuccessorFilter, SuccessorSearch};
 use kumo_ledger::names::names_one_trip;
-use kumo_ledger::operation::{Action, Movement, MovementKind, Target};
-use kumo_ledger::{query, tag};
-use kumo_view::{OrderedHistory, ViewReader};
+use kumo_ledger::operation::{Movement, MovementKind};
+use kumo_ledger::query;
+use kumo_view::ViewReader;
 
 use super::{Amendment, convert_name};
 
 impl Amendment {
-    /// Returns the line's `expected` plus what remains in transit, if `movement` is a partial delivery. That is
-    /// assumed if it has no loss and has left goods in transit. `is_partial` states it.
-    pub(super) fn find_max_expected(
-        &self,
+    /// Sets `max_expected` to the line's `expected` plus what remains in transit, if `movement` is a partial delivery.
+    /// That is assumed if it has no loss and has left goods in transit. `is_partial` states it.
+    pub(super) fn set_max_expected(
+        &mut self,
         reader: &ViewReader,
         movement: &Movement<'_>,
         is_partial: bool,
-    ) -> Result<Option<i64>> {
-        let mut max_expected = None;
+    ) -> Result<()> {
         if let MovementKind::Receipt(shipment) = movement.kind
             && self.loss_site.is_some()
             && !self.is_open_conflict
@@ -27,46 +27,31 @@ impl Amendment {
                 open.from.as_bytes() == shipment.from && open.to.as_bytes() == shipment.to
             });
             let remainder = self.sum_lines(shipments);
-            if (is_partial || (remainder > 0 && self.expected == self.quantity))
-                && !self.may_have_later_trip(reader, shipment.name)?
-            {
-                max_expected = Some(self.expected.saturating_add(remainder));
+            if is_partial || (remainder > 0 && self.expected == self.quantity) {
+                self.max_expected = Some(self.expected.saturating_add(remainder));
+                self.reusable_name =
+                    (!names_one_trip(shipment.name)).then(|| convert_name(shipment.name));
             }
         }
+        self.check_later_trips(&[], is_partial)
+    }
+
+    /// Returns the search for [`Self::check_later_trips`], if the line may be a partial delivery whose name was reused.
+    pub fn find_trip_search(&self) -> Option<SuccessorSearch> {
+        Some(SuccessorSearch {
+            id: self.id,
+            filter: SuccessorFilter::Dispatch(self.reusable_name.clone()?),
+        })
+    }
+
+    /// After later `dispatches` of its name, the line is no partial delivery. That fails if the request `is_partial`.
+    pub fn check_later_trips(&mut self, dispatches: &[Successor], is_partial: bool) -> Result<()> {
+        self.max_expected.take_if(|_| !dispatches.is_empty());
         ensure!(
-            max_expected.is_some() || !is_partial,
+            self.max_expected.is_some() || !is_partial,
             "entry {} cannot become a partial delivery; expected an applied receipt at the destination, whose shipment's name has not been reused",
             self.id
         );
-        Ok(max_expected)
-    }
-
-    /// Whether a dispatch after this entry may have reused `name`.
-    fn may_have_later_trip(&self, reader: &ViewReader, name: &[u8]) -> Result<bool> {
-        if names_one_trip(name) {
-            return Ok(false);
-        }
-        // A device may have pruned the entries that follow a pruned one.
-        let (Some(_), Some(receipt)) = (
-            reader.read_operation(self.id)?,
-            reader.get_receipt(self.id)?,
-        ) else {
-            return Ok(true);
-        };
-        let is_dispatch = |action: &Action<'_>| {
-            matches!(action, Action::Move(movement)
-                if matches!(movement.kind, MovementKind::Dispatch(shipment) if shipment.name == name))
-        };
-        let mut has_later_trip = false;
-        reader.visit_entries(receipt.position + 1..u64::MAX, &mut |entry| {
-            has_later_trip |= matches!(
-                entry.operation.first(),
-                Some(&(tag::SHIPMENT_DISPATCH | tag::HANDOFF_OFFER | tag::BATCH))
-            ) && entry.outcome.is_applied()
-                && (Target::from_entry(entry.operation).operations.iter())
-                    .any(|operation| is_dispatch(&operation.action));
-            Ok(())
-        })?;
-        Ok(has_later_trip)
+        Ok(())
     }
 }

@@ -23,6 +23,7 @@ mod service;
 mod split_corrections;
 mod stale_counts;
 mod subjects;
+mod successors;
 mod unmarked;
 mod writer;
 
@@ -38,5 +39,6 @@ pub(crate) use self::scan::visit_history;
 pub use self::service::LedgerHistory;
 pub(crate) use self::service::{encode_extract_query, select_postings};
 pub use self::subjects::{SubjectItem, list_subjects};
+pub use self::successors::{Successor, SuccessorFilter, SuccessorSearch};
 pub use self::unmarked::{UnmarkedEntry, UnmarkedSearch};
 pub use self::writer::WriterSearch;

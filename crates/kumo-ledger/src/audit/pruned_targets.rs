@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use kumo_log::EntryId;
+use kumo_log::field::write_integer;
 use kumo_view::{HistorySearch, SearchContext, ViewError, ViewReader};
 use serde::{Deserialize, Serialize};
 
@@ -10,6 +11,7 @@ use super::forgotten_decisions::{PRUNED_PROBLEM, find_problem, has_decision_row,
 use super::scan::{get_operation, load_entry};
 use super::service::{Query, decode_answer, decode_message, encode_message};
 use crate::operation::{Action, DecisionKind, Target, decode_operations};
+use crate::tag;
 
 /// The most entries of one query.
 const MAX_ENTRY_COUNT: usize = 64;
@@ -23,6 +25,7 @@ pub struct PrunedTarget {
     /// Its operation.
     pub bytes: Vec<u8>,
     timestamp_ms: i64,
+    checkpoint_count: u64,
     is_applied: bool,
     /// Why it cannot be decided again.
     pub(super) problem: Option<String>,
@@ -85,6 +88,8 @@ impl TargetSearch {
                 id,
                 bytes: bytes.to_vec(),
                 timestamp_ms: entry.entry().timestamp_ms,
+                // An entry of a merged chain counts the checkpoints of that chain.
+                checkpoint_count: entry.entry().checkpoint_count.min(entry.checkpoint_index),
                 is_applied: entry.outcome.is_applied(),
                 problem: problem.map(String::from),
             });
@@ -123,7 +128,7 @@ pub(super) fn decode_answers(answers: &[Vec<u8>]) -> Result<PrunedTargets, ViewE
 }
 
 /// Replaces what the client has recorded in each reversal and amendment of the entry `bytes` by its target from
-/// `targets`, if any. Preparation relies on that target.
+/// `targets`, if any, with that entry's checkpoint count as the `counter`. Preparation relies on both.
 pub(super) fn embed_targets(
     bytes: &mut Vec<u8>,
     targets: &PrunedTargets,
@@ -153,6 +158,7 @@ pub(super) fn embed_targets(
             let target = Target::from_entry(&entry.bytes).with_timestamp(entry.timestamp_ms);
             if !target.operations.is_empty() {
                 target.encode(&mut output);
+                write_integer(&mut output, tag::COUNTER, entry.checkpoint_count);
             }
         }
     }

@@ -68,6 +68,7 @@ pub fn get_operation(item: &HistoryItem) -> Option<&[u8]> {
 
 /// Returns the entry `id`, if the view has it.
 pub fn load_entry(reader: &ViewReader, id: EntryId) -> Result<Option<HistoryItem>, ViewError> {
+    reader.check_entry_known(id)?;
     let Some(receipt) = reader.get_receipt(id)? else {
         return Ok(None);
     };

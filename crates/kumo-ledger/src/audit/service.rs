@@ -30,6 +30,7 @@ pub(super) enum Query {
     /// The same as `ExtractV1`, but a hub of release 0.3.0 fails it.
     CurrentExtractV1(ExtractQuery),
     Repeats(RepeatSearch),
+    Successors(super::SuccessorSearch),
 }
 
 pub(crate) fn encode_extract_query(query: ExtractQuery, needs_current_revision: bool) -> Vec<u8> {
@@ -59,6 +60,7 @@ impl HistoryService for LedgerHistory {
                 query.build_answer(end, context)?
             }
             Query::Repeats(search) => encode_message(&search.search_confirmed(end, context)?),
+            Query::Successors(search) => encode_message(&search.search_confirmed(end, context)?),
             Query::Unmarked(search) => {
                 encode_message(&search.search_range(0..end, Default::default(), context)?)
             }

@@ -14,7 +14,7 @@ use super::{
 };
 use crate::operation::{Action, SiteList, get_writer_period, visit_operations};
 use crate::rows::{
-    ProtectionRow, RecountCauses, SiteLimits, StockKey, StockRow, Table, WriterPeriod,
+    ConflictOrigin, ProtectionRow, RecountCauses, SiteLimits, StockKey, StockRow, Table,
     compute_key_id, decode_key, decode_record,
 };
 use crate::tag;
@@ -271,6 +271,7 @@ impl Planner<'_> {
                             posting.key.names().map(<[u8]>::to_vec),
                             posting.observed_counts,
                             period,
+                            conflict.id,
                         )
                     }));
                 }
@@ -278,14 +279,12 @@ impl Planner<'_> {
             ControlFlow::Continue(())
         })?;
         let mut keys = BTreeSet::new();
-        for (names, observed_counts, period) in outflows {
+        for (names, observed_counts, period, id) in outflows {
             let value = self
                 .rows
                 .get(&Table::Stock.encode_key(&names.each_ref().map(Vec::as_slice)))?;
-            let writer_period = WriterPeriod {
-                period,
-                is_outdated: self.periods.is_period_outdated(period),
-            };
+            let writer_period =
+                ConflictOrigin::describe_period(id, period, self.periods, self.rows)?;
             if let Some(row) = value.as_deref().map(StockRow::decode).transpose()?
                 && !row.needs_recount()
                 && !row.is_repost_skipped(observed_counts, writer_period, crate::RULES_VERSION_6)

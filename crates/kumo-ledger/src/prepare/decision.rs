@@ -149,10 +149,12 @@ impl Preparer<'_> {
         Ok(Target::from_entry(&[]))
     }
 
+    /// `embedded_count` is the checkpoint count of a target that a hub has sent.
     pub(super) fn observe_decision<'b>(
         &mut self,
         decision: &mut Decision<'b>,
         mut target: Target<'b>,
+        embedded_count: Option<u64>,
         observed: &mut Observed,
     ) -> Result<(), ViewError> {
         let target_length: usize = (target.operations.iter())
@@ -180,10 +182,19 @@ impl Preparer<'_> {
         observed.counter = row.map(|row| row.decision_count);
         if self.executor.has_rules_6() {
             let periods = &self.executor.context.writer.periods;
+            let find_checkpoint_count = || match (self.view.read_operation)(decision.id) {
+                Err(ViewError::Pruned(_)) => embedded_count.filter(|_| {
+                    matches!(
+                        decision.kind,
+                        DecisionKind::Reverse | DecisionKind::Amend(_)
+                    )
+                }),
+                result => Some(result.ok()??.checkpoint_count),
+            };
             let follows_gaps = periods.is_period_outdated(target.writer_period)
-                && matches!((self.view.read_operation)(decision.id), Ok(Some(entry)) if !periods.is_outdated(entry.checkpoint_count));
-            let has_unique_receipts =
-                decision.kind == DecisionKind::Correct && self.has_unique_receipts(&target);
+                && find_checkpoint_count().is_some_and(|count| !periods.is_outdated(count));
+            let has_unique_receipts = decision.kind == DecisionKind::Correct
+                && self.has_unique_receipts(decision.id, &target);
             let decisions = ObservedDecisions {
                 has_unique_receipts,
                 decision_count: observed.counter.unwrap_or(0),

@@ -92,10 +92,9 @@ impl Preparer<'_> {
         // The operation borrows names from these.
         let (transit, lots, receipts);
         let mut target_bytes = Vec::new();
-        let planned_quantity = operation
-            .observed
-            .counter
-            .filter(|_| operation.note == Some(crate::escrow::RELEASE_NOTE));
+        let input_counter = operation.observed.counter;
+        let planned_quantity =
+            input_counter.filter(|_| operation.note == Some(crate::escrow::RELEASE_NOTE));
         let mut operation = operation.remove_recorded_fields();
         transit = self.copy_shipment_row(&operation.action);
         if let Some((_, value)) = &transit {
@@ -142,7 +141,7 @@ impl Preparer<'_> {
             }
             Action::Decide(decision) => {
                 let target = self.find_target(decision, &mut target_bytes)?;
-                self.observe_decision(decision, target, observed)?;
+                self.observe_decision(decision, target, input_counter, observed)?;
                 decision::embed_ended_offers(decision, self.bytes);
             }
             Action::SetPolicy(policy) if is_statement => self.observe_statement(policy, observed),

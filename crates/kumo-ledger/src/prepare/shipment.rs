@@ -172,9 +172,12 @@ impl Preparer<'_> {
     }
 
     /// Whether the conflict `target` has receipts, and no other entry may have received their goods.
-    pub(super) fn has_unique_receipts(&mut self, target: &Target<'_>) -> bool {
-        let periods = &self.executor.context.writer.periods;
-        if periods.is_period_outdated(target.writer_period) {
+    pub(super) fn has_unique_receipts(
+        &mut self,
+        id: kumo_log::EntryId,
+        target: &Target<'_>,
+    ) -> bool {
+        if self.executor.is_target_outdated(id, target.writer_period) {
             return false;
         }
         let (period, mut own_counts) = (target.writer_period, BTreeMap::<_, u64>::new());

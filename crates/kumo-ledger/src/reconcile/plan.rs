@@ -9,7 +9,7 @@ use kumo_log::codec::encode_zigzag;
 use kumo_log::field::{write_bytes, write_integer};
 use kumo_view::{ConfirmedHistory, Conflict, HubClocks, Outcome, OutcomeCode, ViewError};
 
-use super::reader::{HistoryReader, RowHistory, describe_period};
+use super::reader::{HistoryReader, RowHistory};
 use super::records::{PostingRecord, Progress, RowRecords};
 use super::replay::{Change, Estimate, Timeline};
 use super::variances::divide_delta;
@@ -17,7 +17,7 @@ use super::{RowVersion, has_ordered_entries};
 use crate::operation::{Action, decode_operations, get_writer_period};
 use crate::postings::{PostingIndex, get_item_key};
 use crate::reason::CONCURRENT_COUNT;
-use crate::rows::{RecountCauses, StockRow, Table, decode_key};
+use crate::rows::{ConflictOrigin, RecountCauses, StockRow, Table, decode_key};
 use crate::{MAX_LIST_LENGTH, MAX_QUANTITY, MAX_TIME, tag};
 
 /// The result of replaying some rows.
@@ -341,9 +341,11 @@ fn is_in_effect(
         // The correction of an open conflict posts nothing if the conflict has missed a count. It then sets no flag for
         // a receipt that it omits either.
         Outcome::Rejected(_) => {
+            let periods = &history.writer.periods;
+            let period = periods.find_period(posting.checkpoint_count);
             row.is_repost_skipped(
                 posting.observed_counts,
-                describe_period(history, posting),
+                ConflictOrigin::describe_period(origin.id, period, periods, history.rows)?,
                 history.writer.rules_version,
             ) && (records.omitted_ids.contains(&origin.id) || is_open_conflict(history, origin.id)?)
         }

@@ -254,11 +254,8 @@ impl<'a> HistoryReader<'a> {
     }
 }
 
-/// Returns the period that the correction of the entry of `posting` would use.
-pub(super) fn describe_period(
-    history: &ConfirmedHistory<'_>,
-    posting: &PostingRecord,
-) -> WriterPeriod {
+/// Returns the period of the entry of `posting`, which counts as outdated if it has a gap.
+fn describe_period(history: &ConfirmedHistory<'_>, posting: &PostingRecord) -> WriterPeriod {
     let periods = &history.writer.periods;
     let period = periods.find_period(posting.checkpoint_count);
     WriterPeriod {

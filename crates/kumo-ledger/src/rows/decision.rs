@@ -1,6 +1,7 @@
 //! What has been decided about an entry that reports goods.
 
 use kumo_log::EntryId;
+use kumo_view::{Periods, Rows, ViewError};
 use serde::{Deserialize, Serialize};
 
 /// A [record](super::decode_record) of the postings of an entry that are in effect.
@@ -52,6 +53,51 @@ impl DecisionRow {
         let mut key = kumo_view::Conflict::encode_key(id);
         key[0] = super::Table::Decision as u8;
         key
+    }
+}
+
+/// A [record](super::decode_record) for a conflict that was written after a gap of its period, from rules version 6 on.
+/// A reconcile must predict what its correction posts, so that cannot depend on the history of the correction's writer.
+#[derive(Serialize, Deserialize)]
+pub struct ConflictOrigin {
+    /// The period in which the entry was written. The row expires once that precedes the previous one.
+    pub period: i64,
+    /// The number of checkpoints that its writer had.
+    pub checkpoint_count: u64,
+}
+
+impl ConflictOrigin {
+    /// Returns the key of the row for the conflict `id`.
+    pub fn encode_key(id: EntryId) -> [u8; 25] {
+        let mut key = DecisionRow::encode_key(id);
+        key[0] = super::Table::ConflictOrigin as u8;
+        key
+    }
+
+    /// Whether a decision treats an entry of `period` as outdated. `read_row` is called only in a period with a gap.
+    pub(crate) fn is_entry_outdated(
+        period: i64,
+        periods: &Periods,
+        read_row: impl FnOnce() -> Option<Self>,
+    ) -> bool {
+        periods.is_period_outdated(period)
+            && (period < (periods.current() - 1).max(0)
+                || read_row().is_none_or(|row| periods.is_outdated(row.checkpoint_count)))
+    }
+
+    /// Returns the writer period that the correction of the conflict `id`, which was written in `period`, would use.
+    pub(crate) fn describe_period(
+        id: EntryId,
+        period: i64,
+        periods: &Periods,
+        rows: &dyn Rows,
+    ) -> Result<super::WriterPeriod, ViewError> {
+        let value = rows.get(&Self::encode_key(id))?;
+        let row = value.as_deref().map(super::decode_record).transpose()?;
+        Ok(super::WriterPeriod {
+            period,
+            is_outdated: Self::is_entry_outdated(period, periods, || row),
+        })
     }
 }
 

@@ -21,7 +21,7 @@ pub use kumo_ledger_frozen::formats::{StockKey, decode_key};
 use kumo_log::{DecodeError, codec};
 use serde::{Deserialize, Serialize};
 
-pub use self::decision::{AcceptanceSources, AmendedLine, DecisionRow};
+pub use self::decision::{AcceptanceSources, AmendedLine, ConflictOrigin, DecisionRow};
 pub(crate) use self::last_count::{LastCount, RECORDING_MARGIN_SECONDS, Recording};
 pub use self::line_record::{LastReceipt, LineRecord};
 pub use self::loss::LossParts;
@@ -43,6 +43,8 @@ pub enum Table {
     AcceptanceSources = b'A',
     /// By item and lot: the byte 1, if a member that is no admin has given the lot a date that had passed.
     BackdatedLot = b'B',
+    /// By [the id of a conflict](ConflictOrigin::encode_key): its [`ConflictOrigin`].
+    ConflictOrigin = b'F',
     /// By the name of an [`EscrowRow`]: the checkpoint count before which its owner may have spent goods in lost writes.
     /// By site, item, lot and holder: the checkpoint count of that holder's last recount request for its named reservations.
     OwnerLoss = b'D',

@@ -67,7 +67,7 @@ impl Executor<'_> {
         if row.is_void {
             self.reject(NOT_FOUND, || format!("entry {id} {VOID_ENTRY_PROBLEM}"));
         }
-        let writer_period = self.describe_target_period(&target, observed, is_open_conflict);
+        let writer_period = self.describe_target_period(id, &target, observed, is_open_conflict);
         let [old_line, new_line] = [&old, &new].map(|movement| movement.lines[0]);
         let is_omitted = row.omitted_indexes.contains(&(operation_index as u64));
         // Its writer has missed an amendment to another quantity.

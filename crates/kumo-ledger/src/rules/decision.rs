@@ -10,7 +10,8 @@ use crate::operation::{
 };
 use crate::reason::{NOT_FOUND, VOID_ENTRY_PROBLEM};
 use crate::rows::{
-    DecisionRow, Recording, RecountCauses, StockKey, StockRow, TransitRow, WriterPeriod,
+    ConflictOrigin, DecisionRow, Recording, RecountCauses, StockKey, StockRow, TransitRow,
+    WriterPeriod,
 };
 
 /// The conflict of a decision's target.
@@ -161,7 +162,8 @@ impl Executor<'_> {
                 format!("entry {} {VOID_ENTRY_PROBLEM}", decision.id)
             });
         }
-        let writer_period = self.describe_target_period(target, observed, conflict.is_some());
+        let writer_period =
+            self.describe_target_period(decision.id, target, observed, conflict.is_some());
         let repost = Repost {
             sign: match (is_void, conflict) {
                 _ if self.is_rejected() || is_conflicting => 0,
@@ -245,7 +247,8 @@ impl Executor<'_> {
     }
 
     pub(super) fn describe_target_period(
-        &self,
+        &mut self,
+        id: EntryId,
         target: &Target<'_>,
         observed: &Observed,
         is_open_conflict: bool,
@@ -263,8 +266,36 @@ impl Executor<'_> {
             period,
             is_outdated: match follows_gaps {
                 true => period < (self.period - 1).max(0),
-                false => self.context.writer.periods.is_period_outdated(period),
+                false => self.is_target_outdated(id, period),
             },
+        }
+    }
+
+    /// Whether the rows alone make the entry `id`, which was written in `period`, outdated for a decision.
+    pub(crate) fn is_target_outdated(&mut self, id: EntryId, period: i64) -> bool {
+        ConflictOrigin::is_entry_outdated(period, &self.context.writer.periods, || {
+            let key = self.has_rules_6().then(|| ConflictOrigin::encode_key(id))?;
+            let slot = self.transaction.resolve_key(&key);
+            self.read_record(slot)
+        })
+    }
+
+    /// Records that the entry, which becomes a conflict, follows the gaps of its period, if that has any.
+    pub(super) fn record_conflict_origin(&mut self) {
+        let WriterPeriod {
+            period,
+            is_outdated,
+        } = self.writer_period;
+        if self.has_rules_6()
+            && !is_outdated
+            && self.context.writer.periods.is_period_outdated(period)
+        {
+            let slot = (self.transaction).resolve_key(&ConflictOrigin::encode_key(self.context.id));
+            let row = ConflictOrigin {
+                period,
+                checkpoint_count: self.context.checkpoint_count,
+            };
+            self.transaction.put(slot, &codec::encode(&row));
         }
     }
 

@@ -240,7 +240,9 @@ impl<'a> Executor<'a> {
                 self.post_rejected_dispatch(operation, 1);
             }
         });
-        if has_goods && !can_conflict {
+        if has_goods && can_conflict {
+            self.record_conflict_origin();
+        } else if has_goods {
             self.void_rejected_entry();
         }
         can_conflict

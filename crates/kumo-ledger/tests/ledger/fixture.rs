@@ -61,6 +61,8 @@ pub struct View {
     rules_start: u64,
     /// 0 under earlier rules, and then the period plus `rules_start`.
     checkpoint_count: u64,
+    /// The checkpoint count after the last waiver.
+    gap_end: u64,
 }
 
 impl View {
@@ -85,6 +87,7 @@ impl View {
             rules_version,
             rules_start: (rules_version < kumo_ledger::FIRST_PERIOD_RULES_VERSION).into(),
             checkpoint_count: 0,
+            gap_end: 0,
         }
     }
 
@@ -100,7 +103,8 @@ impl View {
             is_admin: name.starts_with("admin"),
             is_confirmer: name == "hub",
             is_revoked: self.revoked_writer == Some(name),
-            periods: Periods::from_starts(self.rules_start..=self.checkpoint_count),
+            periods: Periods::from_starts(self.rules_start..=self.checkpoint_count)
+                .with_gap(self.gap_end),
             ..Writer::new(
                 (self.membership.find_member(name))
                     .map_or_else(PublicKey::default, |member| member.key),
@@ -152,7 +156,7 @@ impl View {
             key: writer.key,
             writer: writer.name,
             timestamp_ms: self.timestamp_ms,
-            checkpoint_count: self.checkpoint_count,
+            checkpoint_count: self.checkpoint_count.max(self.gap_end),
             is_applied_by_writer: false,
         }
     }
@@ -361,6 +365,11 @@ impl View {
     pub fn start_periods(&mut self, period_count: u64) {
         self.checkpoint_count += period_count;
         self.replay.collect_garbage(&self.build_writer("hub"));
+    }
+
+    /// Confirms a waiver in the current period.
+    pub fn add_gap(&mut self) {
+        self.gap_end = self.gap_end.max(self.checkpoint_count) + 1;
     }
 
     pub fn raise_rules(&mut self) {

@@ -115,3 +115,28 @@ fn writer_of_an_outdated_backlog_is_listed_for_two_periods() {
         view.start_periods(1);
     }
 }
+
+#[test]
+fn correction_posts_to_a_counted_row_only_if_its_conflict_follows_every_gap() {
+    for (has_later_gap, expected) in [
+        (false, (150, RecountCauses::empty())),
+        (true, (450, RecountCauses::DECISION)),
+    ] {
+        let mut view = View::new().with_stock(500);
+        view.add_gap();
+        view.write("ana", build_count(500));
+        view.timestamp_ms += 3_600_000;
+        let issue = view.write_offline("bo", build_issue(300));
+        view.write("ana", build_issue(250));
+        view.merge(&issue);
+        view.write("ana", build_stock("receive", json!({"quantity": 200})));
+        if has_later_gap {
+            view.add_gap();
+        }
+        view.write("ana", build_decision("conflict.correct", &issue));
+        assert_eq!(view.get_state("north"), expected);
+        assert!(view.list_tables().contains('F'));
+        view.start_periods(2);
+        assert!(!view.list_tables().contains('F'));
+    }
+}

@@ -581,26 +581,44 @@ async fn look_up_retired_logs(
     if let Ok(own_chain) = history.read_chain_state(history.checkpoint_count()) {
         logs.extend(iter_unshared_logs(&own_chain, chain).map(|(log, _)| log));
     }
-    let unknown_logs = Vec::from_iter(logs.into_iter().filter(|log| !chain.is_log_known(log, 0)));
-    let position = ChainPosition {
-        checkpoint_count: chain.checkpoint_count(),
-        last_hash: chain.last_hash(),
-    };
-    for logs in unknown_logs.chunks(MAX_REQUESTED_LOGS) {
-        let request = LogRequest {
-            position,
-            logs: logs.iter().map(|log| (*log, None)).collect(),
-            includes_own_logs: false,
-        };
-        let Some(states) = chosen.call_hub(&request, NO_PEER_TIMEOUT).await? else {
-            tracing::warn!(
-                "no hub has described the retired logs; their merged writes count as unmerged"
-            );
-            break;
-        };
-        chain.add_known_logs(position.checkpoint_count, &states);
+    if !chosen
+        .add_retired_logs(chain, logs, NO_PEER_TIMEOUT)
+        .await?
+    {
+        tracing::warn!(
+            "no hub has described the retired logs; their merged writes count as unmerged"
+        );
     }
     Ok(())
+}
+
+impl Node {
+    /// Adds a hub's states of those `logs` that `chain` has forgotten. Returns false if no hub answers within `timeout`.
+    pub(super) async fn add_retired_logs(
+        &self,
+        chain: &mut ChainState,
+        logs: BTreeSet<LogId>,
+        timeout: Duration,
+    ) -> Result<bool, NodeError> {
+        let unknown_logs =
+            Vec::from_iter(logs.into_iter().filter(|log| !chain.is_log_known(log, 0)));
+        let position = ChainPosition {
+            checkpoint_count: chain.checkpoint_count(),
+            last_hash: chain.last_hash(),
+        };
+        for logs in unknown_logs.chunks(MAX_REQUESTED_LOGS) {
+            let request = LogRequest {
+                position,
+                logs: logs.iter().map(|log| (*log, None)).collect(),
+                includes_own_logs: false,
+            };
+            let Some(states) = self.call_hub(&request, timeout).await? else {
+                return Ok(false);
+            };
+            chain.add_known_logs(position.checkpoint_count, &states);
+        }
+        Ok(true)
+    }
 }
 
 /// The logs of `chain` that may be longer than in `chosen`. The others are complete there even if it has forgotten them,

@@ -25,7 +25,7 @@ pub use self::follow::{FollowSummary, follow_chain};
 pub use self::keyless_export::export_without_key;
 pub use self::merge::MergeSummary;
 pub use self::takeover::Takeover;
-pub(crate) use self::unmerged_writes::{UnmergedWrites, must_follow_merge};
+pub(crate) use self::unmerged_writes::{UnmergedWrites, must_follow_merge, watch_unmerged_writes};
 use crate::{BundleError, Node, NodeError, RequestError, SetupError};
 
 /// How long a recovery waits for one checkpoint.

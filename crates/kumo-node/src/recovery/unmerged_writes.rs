@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use kumo_chain::{ChainState, Change};
 use kumo_log::{Head, TermId};
@@ -11,6 +12,7 @@ use kumo_view::{ViewHandle, ViewKind};
 use serde::{Deserialize, Serialize};
 
 use crate::directory::{sync_directory, write_private_file};
+use crate::node::WeakNode;
 use crate::{DataDirectory, NodeError, RequestError, SetupError};
 
 /// The record beside `data/`, where a wipe leaves it. The number is the version of the format.
@@ -20,6 +22,9 @@ const STAGED_FILE_NAME: &str = "unmerged-writes-1.json";
 
 /// The [`CompletedMerge`] beside the record.
 const COMPLETED_FILE_NAME: &str = "completed-merge-1.json";
+
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
+const LOOKUP_TIMEOUT: Duration = Duration::from_secs(8);
 
 /// A chain position that had all of `ends`. A device later forgets their logs, while the record may remain.
 #[derive(Serialize, Deserialize)]
@@ -183,6 +188,36 @@ impl UnmergedWrites {
             self.is_resolved.store(true, Ordering::SeqCst);
         }
         Ok(())
+    }
+}
+
+/// Runs until the node stops or the writes are merged. A device that has skipped their merge asks a hub about their logs.
+pub(crate) async fn watch_unmerged_writes(node: WeakNode) {
+    // A later merge stays in the table of logs until `logs_known_from` changes.
+    let mut answered_known_from = 0;
+    while let Some(node) = node.upgrade().filter(|node| !node.shared().is_stopped()) {
+        let writes = node.unmerged_writes();
+        if writes.check_merged(&node.shared().view).is_ok() {
+            return;
+        }
+        if let Ok(mut chain) = node.read_confirmed_chain()
+            && chain.logs_known_from() != answered_known_from
+        {
+            let logs = writes.ends.iter().map(|end| end.log).collect();
+            if let Ok(true) = node
+                .add_retired_logs(&mut chain, logs, LOOKUP_TIMEOUT)
+                .await
+            {
+                if writes.check_chain(&chain).is_ok() {
+                    return;
+                }
+                if (writes.ends.iter()).all(|end| chain.is_log_known(&end.log, 0)) {
+                    answered_known_from = chain.logs_known_from();
+                }
+            }
+        }
+        drop(node);
+        tokio::time::sleep(POLL_INTERVAL).await;
     }
 }
 

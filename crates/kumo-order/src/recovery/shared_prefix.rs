@@ -48,8 +48,9 @@ impl<'a> SharedPrefixFinder<'a> {
                     .checkpoint_count;
                 let is_confirmed = state.length > update.length || state.hash == update.hash;
                 let next_marker = self.marker_indexes.range(count..).next();
-                let may_be_merged =
-                    next_marker.is_some_and(|index| *index <= state.checkpoint_index);
+                // A merge packs many checkpoints into one, so its index can be below the `count` of its entries.
+                let may_be_merged = state.checkpoint_index < count
+                    || next_marker.is_some_and(|index| *index <= state.checkpoint_index);
                 (is_confirmed && !state.is_closed && !may_be_merged && count <= checkpoint.index)
                     .then_some(count)
             });

@@ -447,6 +447,25 @@ fn a_pruned_bundle_is_verified_with_the_confirmers_of_the_merged_prefix() {
 }
 
 #[test]
+fn entries_that_were_merged_into_a_shorter_chain_show_no_shared_checkpoint() {
+    let (mut lost, mut chosen) = (TestChain::new(), TestChain::new());
+    for index in 0..6 {
+        let runs = append_operations(&mut lost.open_log(1, index), 1, index.into());
+        if index < 2 {
+            chosen.confirm_runs(runs.clone());
+        }
+        lost.confirm_runs(runs);
+    }
+    assert_eq!(chosen.merge_chain(&lost.proposals[2..], &[], 9), Ok((4, 0)));
+    let finder = SharedPrefixFinder::new(chosen.graph.chain());
+    let counts = lost.proposals.iter().map(|(proposal, _)| {
+        let slices = pack::decode(&proposal.pack.bytes).unwrap();
+        finder.count_shared_checkpoints(&proposal.checkpoint, &slices)
+    });
+    assert_eq!(Vec::from_iter(counts), [0, 1, 0, 0, 0, 0]);
+}
+
+#[test]
 fn a_readmission_is_refused_while_another_key_has_the_name() {
     let (mut lost, mut chosen) = (TestChain::new(), TestChain::new());
     let removal = [Change::Remove("first".into())];
