@@ -67,6 +67,7 @@ pub async fn post_invitation(
     let request: InvitationRequest =
         parse_json(&state.bodies.read_body(body, MAX_JSON_BYTES).await?)?;
     let name = resolve_member_name(&state.node, &request.name);
+    crate::names::check_removable_name(&name)?;
     let device_site = request.device_site.unwrap_or_default();
     if device_site.len() > MAX_SITE_BYTES {
         return Err(ApiError::bad_request(format!(

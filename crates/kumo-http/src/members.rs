@@ -152,6 +152,9 @@ pub async fn post_members(
                     .key,
             )
         };
+        if find_key().is_none() {
+            crate::names::check_removable_name(&name)?;
+        }
         let key = (item.public_key.or_else(find_key)).ok_or_else(|| {
             ApiError::bad_request(format!(
                 "field `public_key` is missing, and {name:?} is not a member yet"

@@ -40,6 +40,16 @@ pub fn resolve_member_name(node: &Node, name: &str) -> String {
     stored_name.unwrap_or_else(|| clean_name(&name).into_owned())
 }
 
+/// Refuses a new account or member whose removal no client could request, because a URL drops such a path segment.
+pub fn check_removable_name(name: &str) -> ApiResult<()> {
+    match name {
+        "." | ".." => Err(ApiError::bad_request(format!(
+            "the name {name:?} cannot be part of a URL; choose another"
+        ))),
+        _ => Ok(()),
+    }
+}
+
 /// Returns the stored name of the present or removed member with `key`, if `name` is a spelling of it.
 pub fn find_stored_name(node: &Node, key: &PublicKey, name: &str) -> Option<String> {
     let reader = node.read_stored_view(ViewKind::Latest)?;

@@ -107,6 +107,7 @@ pub async fn add_account(State(state): State<ApiState>, body: Body) -> ApiResult
             message,
         ));
     }
+    crate::names::check_removable_name(&name)?;
     let is_valid = |pin: &str| {
         PIN_LENGTHS.contains(&pin.len()) && pin.bytes().all(|byte| byte.is_ascii_digit())
     };

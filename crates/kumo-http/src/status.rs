@@ -259,7 +259,7 @@ fn describe_wrong_clock(node: &Node) -> Option<String> {
     let state = node.read_clock_state();
     let (offset_seconds, consequence) = match state.correction_ms {
         0 => (
-            state.get_hub_offset_ms() / 1000,
+            node.read_hub_offset_ms() / 1000,
             "its hub's, so cards and reports show the entries of one of them at the wrong time",
         ),
         correction_ms => (

@@ -3,7 +3,11 @@
 A model tester found it on 38096a34.
 
 - **How it showed.** Its site index has the postings that 0.3.0 stored.
-- **Cause.** Only hubs rebuild their index.
-- **Fix.** Open. The omission leaves the index after 90 days. Downloading every site index again was rejected for now: during a rolling
-  upgrade a hub of 0.3.0 would send the same postings, and a device without a link would stop extending its index.
-- **Tests.** `upgraded_tablet_report_omits_loss.py`, expected to fail.
+- **Cause.** Only hubs rebuilt their index.
+- **Fix.** A site index without the revision file is outdated. The device then prefers its own history or a hub, and downloads a replacement
+  while the old index keeps growing. A hub of 0.3.0 fails that download's query, and its other pages make the index outdated again.
+- **Rejected.** Replacing only the indexes of sites with a loss row: an acknowledgment can empty that row, and other postings changed too.
+  Refusing an outdated index would take every offline tablet's reports at its upgrade.
+- **Tests.** `upgraded_tablet_report_omits_loss.py` and `upgraded_tablet_keeps_outdated_index.py`. Both failed first.
+- **Cost and limits.** Each device downloads its index once more. `kumo join` may wait its full 15 s at a hub of 0.3.0. A device that has pruned its
+  history gives the old figure until it has reached an upgraded hub, since it has no record of that loss.

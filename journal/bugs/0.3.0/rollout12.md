@@ -6,4 +6,7 @@ A model tester found it on 2dee6307.
 - **Cause.** The report filtered by present rights, and ignored conflicts.
 - **Fix.** It also names a writer that last reported the site, and has `open_conflict_count`.
 - **Tests.** `report_gaps.rs`: `a_report_names_a_moved_device_and_then_its_conflict`.
-- **Cost and limits.** Open: a removed member, and a moved one that never reported this site, are not named.
+- **Removed writers.** A node keeps a member's last contact and the time of its removal. A report names a writer that was out of contact then,
+  unless the period starts after the removal. `a_report_names_a_writer_that_was_offline_at_its_removal` failed first.
+- **Cost and limits.** One small record per removal. Such a writer stays named after it has uploaded its work. Open: a moved member that never
+  reported this site is not named, nor is one whose removal precedes the node's upgrade or its data.

@@ -7,4 +7,5 @@ A model tester found it on 2dee6307.
 - **Fix.** Cells are counted before parsing, and a CSV row has at most 16,384 columns. An operation's array keeps only its
   first 1,000 elements while it is counted.
 - **Tests.** `crates/kumo-documents/src/spreadsheet/workbook/tests.rs`: `files_past_a_limit_are_refused`.
-- **Cost and limits.** Still open: a valid file of 262,000 rows takes 840 MiB.
+- **Cost and limits.** A valid file of 262,000 rows still took 826 MiB, in the nodes of a map per row and several per operation. Rows and receipts
+  are now plain vectors and structures: 197 MiB for stock, 311 for items and 327 for a stocktake (one run each). `largest_draft_exhausts_memory.py` failed first.

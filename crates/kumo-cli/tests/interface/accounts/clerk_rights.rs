@@ -198,3 +198,25 @@ fn wrong_pins_are_counted_across_restarts() {
     }
     send_pin(&hub, "4711").assert_error(429, "locked_out", "retry in");
 }
+
+#[test]
+fn a_name_that_no_url_can_remove_is_refused() {
+    let hub = TestNode::start_founder();
+    let key = kumo_node::generate_keypair().public_key();
+    for name in [".", ".."] {
+        for (path, body) in [
+            ("/v1/accounts", json!({"name": name, "scope": "read"})),
+            (
+                "/v1/members",
+                json!({"name": name, "public_key": key, "roles": ["reader"]}),
+            ),
+            (
+                "/v1/invitations",
+                json!({"name": name, "roles": ["reader"], "lifetime_seconds": 60}),
+            ),
+        ] {
+            hub.post(path, &body)
+                .assert_error(400, "bad_request", "cannot be part of a URL");
+        }
+    }
+}
