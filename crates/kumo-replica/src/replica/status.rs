@@ -409,7 +409,11 @@ impl StatusSources<'_> {
         for (log, indexes) in detached {
             let (count, first, last) =
                 (indexes.end - indexes.start, indexes.start, indexes.end - 1);
-            if storage.is_detached_log_unknown(&log) {
+            // Only damage detaches an own entry, or one after a gap.
+            if storage.is_detached_log_unknown(&log)
+                && storage.find_detached_writer(&log) != Some(self.context.env.key())
+                && first <= storage.graph().get_stored_length(&log)
+            {
                 problems.push(format!(
                     "{count} saved entries of an old log may be confirmed already, and wait for a hub or a backup \
                      that has the history of that log. Their ids are {log}:{first} to {log}:{last}"
