@@ -18,6 +18,7 @@ import { describeNotes } from "./text.js";
  * @typedef {object} WriteKey
  * @property {string} key
  * @property {string} [issuedBody] The JSON for which the node has issued the key.
+ * @property {boolean} [isNodeDown] The request for the key found no node.
  * @property {string} [generatedName] The name of a task, handoff or reservation that the user has not named.
  * @typedef {{source: string, values?: object}} Derivation The values that a dialog read from the view for its input `source`.
  * @typedef {WriteRequest & WriteKey & {dialogId: string, node?: NodeState, skipsPrecheck?: boolean, derivation?: Derivation, ownKey?: string, time?: number, isDated?: boolean}} Attempt `node` and `time` precede the first request. `ownKey` is sent instead of `key`. With `isDated`, its movements are sent with `time`.
@@ -32,10 +33,10 @@ const UNSENT_WRITES_KEY = "kumo.unsentWrites";
 /** From the last status response. @type {NodeState | undefined} */
 let currentNode;
 
-/** Returns whether another member has answered than before. @param {Status} status */
-export function recordStatus(status) {
+/** Returns whether another member has answered than before. @param {Status} status @param {number} requestedAt */
+export function recordStatus(status, requestedAt) {
   const { public_key, run_id, name, length, rules_version } = status;
-  recordClocks(status);
+  recordClocks(status, requestedAt);
   const isOtherMember = public_key !== currentNode?.public_key;
   currentNode = { public_key, run_id, name, length, rules_version };
   return isOtherMember;
@@ -46,7 +47,8 @@ export function getCurrentNode() {
 }
 
 export async function refreshCurrentNode() {
-  recordStatus(await getJson("/v1/status", {}, AbortSignal.timeout(WRITE_TIMEOUT_MS)));
+  const requestedAt = Date.now();
+  recordStatus(await getJson("/v1/status", {}, AbortSignal.timeout(WRITE_TIMEOUT_MS)), requestedAt);
 }
 
 /** A request names its clerk, so another clerk cannot repeat it. @param {Attempt} attempt */
@@ -153,7 +155,7 @@ export async function createKey(buildRequest, generatedName = generateName()) {
   if (path !== "/v1/operations") return randomKey;
   return postJson("/v1/idempotency-keys", body, undefined, KEY_TIMEOUT_MS).then(
     ({ key }) => ({ key, issuedBody: JSON.stringify(body), generatedName }),
-    () => randomKey,
+    (error) => ({ ...randomKey, isNodeDown: error instanceof TypeError }),
   );
 }
 
@@ -249,8 +251,8 @@ function isOldAttempt({ time, node }) {
 /**
  * Dates the stored `attempt` if it is old, so that a count after its first request does not lose its goods again.
  *
- * A wiped or restored node recognizes a random key only with the same body. Such an attempt is therefore dated only if a
- * count is known, and the second entry would then not change that row.
+ * A wiped or restored node recognizes a random key only with the same body. Unless such an attempt was dated from
+ * the start, it is therefore dated only if a count is known, and the second entry would then not change that row.
  *
  * @param {Attempt} attempt
  */
@@ -328,6 +330,7 @@ async function postAttempt(attempt, dialogId, isFirstRequest = false) {
  */
 export async function sendAttempt(attempt, ownAttempts = []) {
   const firstAttempt = [...listAttempts(), ...ownAttempts].find((other) => isSameRequest(other, attempt));
+  if (firstAttempt) Object.assign(attempt, { time: firstAttempt.time, isDated: firstAttempt.isDated });
   try {
     await storeAndPostAttempt(attempt, ownAttempts);
   } catch (error) {

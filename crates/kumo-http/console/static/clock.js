@@ -2,12 +2,15 @@
 
 const DAY_MS = 86_400_000;
 
-/** How far the clocks of the node and of its hub were ahead of the browser's, in the last status response. */
+/** How far the clocks of the node and of its hub are ahead of the browser's. */
 let [nodeOffsetMs, hubOffsetMs] = [0, 0];
 
-/** @param {import("./api.js").Status} status */
-export function recordClocks({ time_ms: time = Date.now(), hub_time_ms: hubTime = time }) {
-  [nodeOffsetMs, hubOffsetMs] = [time - Date.now(), hubTime - Date.now()];
+/** @param {import("./api.js").Status} status @param {number} requestedAt The browser's time before the request. */
+export function recordClocks({ time_ms: time = Date.now(), hub_time_ms: hubTime = time }, requestedAt) {
+  const [minOffsetMs, maxOffsetMs] = [time - Date.now(), time - requestedAt];
+  // A slow response does not replace an offset that it agrees with.
+  if (nodeOffsetMs < minOffsetMs || nodeOffsetMs > maxOffsetMs) nodeOffsetMs = minOffsetMs;
+  hubOffsetMs = nodeOffsetMs + hubTime - time;
 }
 
 /** Returns the time that the node would stamp on an entry, in milliseconds since 1970. */

@@ -218,6 +218,7 @@ const refreshPage = serializeCalls(async () => {
 });
 
 const refreshStatus = serializeCalls(async () => {
+  const requestedAt = Date.now();
   const staleTimer = setTimeout(() => redrawPage(() => showStatusFailure(null)), STALE_STATUS_TIMEOUT_MS);
   try {
     /** @type {[Status, unknown]} */
@@ -225,7 +226,7 @@ const refreshStatus = serializeCalls(async () => {
       .then(() => Promise.all([getJson("/v1/status"), refreshAccounts()]))
       .finally(() => clearTimeout(staleTimer));
     status = response;
-    if (recordStatus(response)) showAttempts();
+    if (recordStatus(response, requestedAt)) showAttempts();
     await redrawPage(() => showStatus(response));
   } catch (error) {
     status = null;

@@ -1,10 +1,10 @@
 // The pages for stock, reservations, handoffs, losses and tasks.
 
 import { getAllItems, getJson, MAX_PAGE_LIMIT } from "./api.js";
-/** @import {Handoff, Reservation, Shipment, Status, Stock, Task} from "./api.js" */
+/** @import {Handoff, HistoryItem, Operation, Reservation, Shipment, Status, Stock, Task} from "./api.js" */
 /** @import {Field} from "./fields.js" */
 import { formatEarliestUtcDate } from "./clock.js";
-import { findCountTime, setShownRows } from "./counts.js";
+import { findCountTime, listOperations, setShownRows } from "./counts.js";
 import {
   addDetail,
   createActions,
@@ -326,17 +326,35 @@ function createReservationActions(row, status) {
   return createActions(isOwn ? issueButton : "", releaseButton);
 }
 
+/**
+ * Returns the tentative amendments and reversals of this device. One that returns goods to a reservation does so only
+ * if they are still on hand after the merge.
+ *
+ * @param {Status} status
+ * @returns {Promise<Operation[]>}
+ */
+async function listTentativeCorrections({ name, confirmed_length: from }) {
+  /** @type {HistoryItem[]} */
+  const entries = await getAllItems("/v1/history", { writer: name ?? "", from });
+  return entries
+    .flatMap(({ operation, reason }) => (operation && !reason ? listOperations(operation) : []))
+    .filter(({ type }) => ["entry.amend", "entry.reverse"].includes(type));
+}
+
 /** @type {PageRenderer} */
 export async function renderReservations(query, status) {
   const getKey = (/** @type {Reservation} */ row) => [row.reservation];
   const { rows, next } = await readBothViews("/v1/reservations", { ...query, instances: "true" }, getKey, (row) => [
     row.instance,
   ]);
+  const corrections = rows.some(({ latest }) => latest?.holder === status.name)
+    ? await listTentativeCorrections(status)
+    : [];
   const tableRows = rows.map(({ key, value, latest, confirmed }) => {
     const isGuaranteed =
       latest?.holder === status.name &&
       confirmed &&
-      // A tentative amendment or reversal gets its goods back only if they are still on hand after the merge.
+      corrections.every(({ item = latest.item }) => item !== latest.item) &&
       latest.quantity <= confirmed.quantity &&
       !latest.shortfall &&
       !confirmed.shortfall;

@@ -349,7 +349,7 @@ class WriteDialog {
   }
 
   /** @param {Record<string, any>} values @param {WriteKey} writeKey @returns {Attempt} */
-  #buildAttempt(values, { key, issuedBody, generatedName = key }) {
+  #buildAttempt(values, { key, issuedBody, generatedName = key, isNodeDown }) {
     return {
       ...this.#buildRequest(values, generatedName),
       derivation: this.#derivation,
@@ -360,6 +360,8 @@ class WriteDialog {
       skipsPrecheck: this.#skipsPrecheck,
       node: getCurrentNode(),
       time: getNodeTime(),
+      // Its retry may come much later, and must not change the body of a random key.
+      isDated: isNodeDown && (getCurrentNode()?.rules_version ?? 0) >= 5,
     };
   }
 

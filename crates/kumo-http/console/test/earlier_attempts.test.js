@@ -107,15 +107,21 @@ for (const isWiped of [false, true]) {
   });
 }
 
-test("a retry keeps its time for a count that merges later", { skip }, async () => {
-  await openConsole([buildReceive(device.site, "rice", 100)]);
-  await page.route(/\/v1\/operations$/, (route) => route.abort(), { times: 1 });
-  await fillAndSave(findRow("rice"), "Issue", { quantity: "10" });
-  await waitForAlert("may or may not be saved");
-  await advanceClocks(2 * HOUR_SECONDS);
-  await findButton(page, "Save").tap();
-  await waitForWrite("Issue 10");
-  const { items } = await device.sendRequest("GET", `/v1/stock-card?site=${device.site}&item=rice`);
-  const [receiptTime, issueTime] = items.map((/** @type {any} */ line) => Date.parse(line.time));
-  assert.ok(issueTime - receiptTime < HOUR_SECONDS * 1000, JSON.stringify(items));
-});
+for (const isNodeDown of [false, true]) {
+  test(`a retry keeps its time after ${isNodeDown ? "a crash" : "a lost request"}`, { skip }, async () => {
+    await openConsole([buildReceive(device.site, "rice", 100)]);
+    await findButton(findRow("rice"), "Issue").tap();
+    await page.locator("dialog [name=quantity]").fill("10");
+    if (isNodeDown) await device.stop("SIGKILL");
+    else await page.route(/\/v1\/operations$/, (route) => route.abort(), { times: 1 });
+    await findButton(page, "Save").tap();
+    await waitForAlert("may or may not be saved");
+    if (isNodeDown) await restartDevice();
+    await advanceClocks(2 * HOUR_SECONDS);
+    await findButton(page, "Save").tap();
+    await waitForWrite("Issue 10");
+    const { items } = await device.sendRequest("GET", `/v1/stock-card?site=${device.site}&item=rice`);
+    const [receiptTime, issueTime] = items.map((/** @type {any} */ line) => Date.parse(line.time));
+    assert.ok(issueTime - receiptTime < HOUR_SECONDS * 1000, JSON.stringify(items));
+  });
+}

@@ -111,3 +111,16 @@ for (const usesBanner of [true, false]) {
     assert.equal(await page.getByLabel("Counted: rice").inputValue(), "");
   });
 }
+
+test("what an issue leaves of a tentative amendment is not guaranteed", { skip }, async () => {
+  const draw = { ...buildIssue(device.site, "rice", 40), reservation: "r" };
+  await openConsole([
+    buildReceive(device.site, "rice", 100),
+    { type: "stock.reserve", reservation: "r", holder: device.name, site: device.site, item: "rice", quantity: 50 },
+  ]);
+  const { id } = await device.sendRequest("POST", "/v1/operations?wait=confirmed", draw);
+  await hub.stop();
+  device.writeTentative([{ type: "entry.amend", id, item: "rice", quantity: 4 }, draw]);
+  await openTab("Reservations");
+  await findRow("rice", "6 tentative", "10 confirmed").waitFor();
+});

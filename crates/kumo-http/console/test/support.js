@@ -19,6 +19,7 @@ const TIMEOUT_MS = Number(process.env.TEST_TIMEOUT_MS ?? 60_000);
 export const RULES_VERSION = Number(process.env.KUMO_TEST_RULES_VERSION ?? 6);
 const KEYSTROKE_INTERVAL_MS = 120;
 const DOUBLE_TAP_INTERVAL_MS = 150;
+const MAX_SHORT_TIMEOUT_MS = 2000;
 let root = "";
 
 class TestNode {
@@ -172,6 +173,30 @@ export function isolateNodes(...nodes) {
   );
 }
 
+/**
+ * The console skips a lookup, an issued key or a shipment code that takes over 1 or 2 s. That would make a test depend
+ * on the machine's load, so those timeouts expire only while a node is paused.
+ */
+async function restrictShortTimeouts() {
+  const isPaused = (/** @type {TestNode} */ { child }) =>
+    child?.exitCode === null && /\) T /.test(readFileSync(`/proc/${child.pid}/stat`, "utf8"));
+  await page.exposeFunction("isNodePaused", () => consoleNodes.some(isPaused));
+  await page.addInitScript((maxShortTimeoutMs) => {
+    const createTimeout = AbortSignal.timeout.bind(AbortSignal);
+    AbortSignal.timeout = (timeoutMs) => {
+      if (timeoutMs > maxShortTimeoutMs) return createTimeout(timeoutMs);
+      const controller = new AbortController();
+      const abortIfPaused = async () => {
+        if (await Reflect.get(window, "isNodePaused")().catch(() => false))
+          controller.abort(new DOMException("", "TimeoutError"));
+        else setTimeout(abortIfPaused, timeoutMs);
+      };
+      setTimeout(abortIfPaused, timeoutMs);
+      return controller.signal;
+    };
+  }, MAX_SHORT_TIMEOUT_MS);
+}
+
 async function startBrowser() {
   const executablePath = process.env.CHROMIUM_BINARY ?? execFileSync("which", ["chromium"]).toString().trim();
   browser = await chromium.launch({ executablePath });
@@ -183,6 +208,7 @@ async function startBrowser() {
         route.fulfill({ path: join(process.env.CONSOLE_DIRECTORY ?? "", basename(route.request().url())) }),
       );
   }
+  await restrictShortTimeouts();
   page.setDefaultTimeout(TIMEOUT_MS);
   page.on("pageerror", (error) => violations.push(error.message));
   consoleNodes = [device];
