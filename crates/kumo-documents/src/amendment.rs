@@ -282,6 +282,14 @@ impl Amendment {
             // In this order, the transit does not become negative in between.
             let index = if change > 0 { operations.len() } else { 0 };
             operations.insert(index, receipt.build_operation("expected", expected));
+            operations.splice(
+                ..0,
+                receipt.reduce_acknowledgments(
+                    reader,
+                    receipt.expected - expected,
+                    loss_changes,
+                )?,
+            );
         }
         ensure!(
             !operations.is_empty(),

@@ -282,11 +282,6 @@ pub async fn draft_amendment(
         let dispatches = state.node.search_history(&reader, search).await?;
         (amendment.check_later_trips(&dispatches, is_partial)).map_err(convert_document_error)?;
     }
-    let loss_changes =
-        match (amendment.find_loss_search(&reader, quantity)).map_err(convert_document_error)? {
-            Some(search) => state.node.search_history(&reader, search).await?,
-            None => Vec::new(),
-        };
     if let Some(names) = amendment.find_own_card() {
         let card = read_card(&state.node, &reader, names).await?;
         (amendment.check_own_card(&card)).map_err(convert_document_error)?;
@@ -303,6 +298,12 @@ pub async fn draft_amendment(
         .node
         .search_history(&reader, TargetSearch { ids })
         .await?;
+    let loss_changes = match (amendment.find_loss_search(&reader, quantity, &card, &targets))
+        .map_err(convert_document_error)?
+    {
+        Some(search) => state.node.search_history(&reader, search).await?,
+        None => Vec::new(),
+    };
     respond_from_view(reader, Cost::Heavy, move |reader| {
         amendment
             .build_draft(reader, quantity, &card, &targets, &loss_changes)

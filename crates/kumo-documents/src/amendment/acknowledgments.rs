@@ -2,7 +2,7 @@
 //! version 6 does that by itself for its own acknowledgments.
 
 use anyhow::Result;
-use kumo_ledger::audit::{Successor, SuccessorFilter, SuccessorSearch};
+use kumo_ledger::audit::{CardLine, PrunedTargets, Successor, SuccessorFilter, SuccessorSearch};
 use kumo_ledger::operation::{Action, MovementKind, Target};
 use kumo_ledger::rows::{Table, decode_record};
 use kumo_log::EntryId;
@@ -45,12 +45,24 @@ impl Amendment {
         &self,
         reader: &ViewReader,
         quantity: u64,
+        receipt_card: &[CardLine],
+        pruned_targets: &PrunedTargets,
     ) -> Result<Option<SuccessorSearch>> {
-        let row = self.find_loss_row(reader, (quantity as i64).saturating_sub(self.quantity))?;
-        Ok(row.map(|(names, _)| SuccessorSearch {
-            id: self.id,
-            filter: SuccessorFilter::LossChange(names.map(String::from)),
-        }))
+        let (mut change, mut receipt) = ((quantity as i64).saturating_sub(self.quantity), None);
+        if let Some(transit) = self.find_received_transit(quantity) {
+            // What the receipt no longer expects withdraws its loss, as further goods do.
+            change = transit.quantity.saturating_add(change).saturating_neg();
+            receipt = (change > 0)
+                .then(|| self.load_receipt(reader, transit, receipt_card, pruned_targets))
+                .transpose()?;
+        }
+        let receipt = receipt.as_ref().unwrap_or(self);
+        Ok(receipt
+            .find_loss_row(reader, change)?
+            .map(|(names, _)| SuccessorSearch {
+                id: receipt.id,
+                filter: SuccessorFilter::LossChange(names.map(String::from)),
+            }))
     }
 
     /// Returns the amendments of acknowledgments that must precede a `change` of the line's quantity.

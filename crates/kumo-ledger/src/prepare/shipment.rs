@@ -1,13 +1,14 @@
 //! Matches a receipt with its dispatch, and with the earlier receipts of its name.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use kumo_ledger_frozen::formats::{self as frozen, Deliveries, Route, RowBuffer};
 use kumo_view::Slot;
 
 use super::Preparer;
 use crate::operation::{
-    Action, Instance, Movement, MovementKind, Observed, Operation, Posting, Shipment, Target,
+    Action, Instance, Line, Lines, Movement, MovementKind, Observed, Operation, Posting, Shipment,
+    Target,
 };
 use crate::reason::{ALREADY_EXISTS, NOT_FOUND, UNKNOWN_SITE};
 use crate::rows::{
@@ -193,8 +194,11 @@ impl Preparer<'_> {
             // The counter includes this receipt and the later ones of its batch.
             let own_count = own_counts.entry([shipment.name, shipment.to]).or_default();
             *own_count += 1;
-            let has_other_receipt = self.find_receipts(shipment).count_since(period)
-                != operation.observed.get_receipt_count() + *own_count;
+            let receipt_count = self.find_receipts(shipment).count_since(period);
+            let seen_count = operation.observed.get_receipt_count();
+            let has_other_receipt = receipt_count != seen_count + *own_count
+                && !((seen_count, *own_count, receipt_count) == (0, 1, 2)
+                    && self.is_other_early_part(receipt, shipment));
             // A receipt that may repeat it has flagged its rows, unless a count has cleared that.
             let may_be_repeated = |posting: Posting<'_>| {
                 let row = self.executor.find_stock(posting.key);
@@ -206,6 +210,52 @@ impl Preparer<'_> {
             }
         }
         !own_counts.is_empty()
+    }
+
+    /// Whether the only other receipt of `shipment` lacks its dispatch, and has both expected and received other goods
+    /// than the rejected `receipt`.
+    fn is_other_early_part(&mut self, receipt: &Movement<'_>, shipment: Shipment<'_>) -> bool {
+        let (_, value) = self.executor.copy_transit(shipment.name).unzip();
+        let value = value.unwrap_or_default();
+        let row = TransitRow::decode(&value).unwrap_or_default();
+        let mut other_lines = Vec::new();
+        for line in &row.lines {
+            if line.quantity > 0 || [line.from, line.to] != [shipment.from, shipment.to] {
+                return false;
+            }
+            let (expected, record) = (
+                line.quantity.unsigned_abs(),
+                row.find_record(line, self.executor.period),
+            );
+            let quantity =
+                (record.and_then(|record| record.receipt)).map_or(expected, |other| other.quantity);
+            other_lines.push(Line {
+                expected,
+                ..Line::new(line.item, line.lot, quantity)
+            });
+        }
+        let other = Movement {
+            lines: Lines::Many(other_lines),
+            ..*receipt
+        };
+        let list_goods = |movement: &Movement<'_>| {
+            let get_figures: [fn(&Line<'_>) -> u64; 2] =
+                [|line| line.expected, |line| line.quantity];
+            get_figures.map(|get_figure| {
+                let lines = movement.lines.iter().filter(|line| get_figure(line) > 0);
+                BTreeSet::from_iter(
+                    lines.map(|line| (line.item.to_vec(), line.lot.to_vec(), get_figure(line))),
+                )
+            })
+        };
+        let [own_goods, other_goods] = [receipt, &other].map(list_goods);
+        // These digests match only if no dispatch has changed the lines, and nothing arrived beyond them.
+        let digests = self.find_receipts(shipment).digests;
+        compute_digests(&other)
+            .into_iter()
+            .all(|digest| digests.contains(digest))
+            && own_goods[0] != other_goods[0]
+            && own_goods[1] != other_goods[1]
     }
 
     /// Marks a receipt that the transit `row` does not cover as stray, unless the view has every receipt of its name.

@@ -64,7 +64,9 @@ impl LineRecord {
                     || receipt.missing_offer_count > 0
                     || receipt.stated_expected > Some(receipt.expected)
             }
-            Some(receipt) if balance < 0 => receipt.ends_line() || self.reduction > 0,
+            Some(receipt) if balance < 0 => {
+                receipt.ends_line() || receipt.compute_loss() > 0 || self.reduction > 0
+            }
             _ => {
                 self.receipt = None;
                 self.reduction > 0 || self.has_several_dispatches

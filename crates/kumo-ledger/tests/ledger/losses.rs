@@ -127,3 +127,30 @@ fn offline_acknowledgment_belongs_to_the_loss_of_its_own_receipt() {
         assert_eq!(view.get_loss(), expected);
     }
 }
+
+#[test]
+fn withdrawal_of_a_loss_that_was_acknowledged_before_the_raise_leaves_a_newer_one() {
+    let mut view = View::with_version(5).with_stock(1000);
+    let [_, receipt] = lose_rice(&mut view, "A", 10);
+    view.write("ana", build_acknowledgment(10));
+    view.raise_rules();
+    lose_rice(&mut view, "B", 7);
+    view.write("ana", build_decision("entry.reverse", &receipt));
+    assert_eq!(view.get_loss(), Some(7));
+}
+
+#[test]
+#[should_panic(expected = "the reversal takes the other loss")]
+fn known_issue_the_reversal_of_an_acknowledged_loss_of_rules_5_takes_another_of_those_rules() {
+    let mut view = View::with_version(5).with_stock(1000);
+    let [_, receipt] = lose_rice(&mut view, "A", 10);
+    view.write("ana", build_acknowledgment(10));
+    lose_rice(&mut view, "B", 7);
+    view.raise_rules();
+    view.write("ana", build_decision("entry.reverse", &receipt));
+    assert_eq!(
+        view.get_loss(),
+        Some(7),
+        "the reversal takes the other loss"
+    );
+}

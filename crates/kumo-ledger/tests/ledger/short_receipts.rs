@@ -234,3 +234,44 @@ fn known_issue_an_acceptance_of_one_of_two_open_trips_books_the_loss_of_the_othe
     assert_eq!(offers.map(|offer| view.merge(&offer)), [APPLIED; 2]);
     assert_eq!(view.get_loss(), Some(5), "the truck with 25 has arrived");
 }
+
+#[test]
+fn correction_before_the_dispatch_posts_another_part_and_omits_a_repetition() {
+    for (figures, balance, loss) in [
+        ([(60, 60), (40, 38)], 98, Some(2)),
+        ([(40, 38), (60, 60)], 98, Some(2)),
+        ([(100, 98), (98, 98)], 98, Some(2)),
+        ([(100, 98), (100, 97)], 98, Some(2)),
+        ([(100, 100), (100, 100)], 100, None),
+    ] {
+        let mut view = View::new().with_stock(100);
+        let dispatch = view.write_offline("ana", build_dispatch(&[("rice", 100)]));
+        let receipts = figures.map(|(expected, quantity)| {
+            view.write_offline("bo", build_receipt("rice", expected, quantity))
+        });
+        assert_eq!(
+            receipts.each_ref().map(|receipt| view.merge(receipt)),
+            [APPLIED, "not_found"]
+        );
+        view.write("ana", build_decision("conflict.correct", &receipts[1]));
+        assert_eq!(view.merge(&dispatch), APPLIED);
+        assert_eq!(
+            (view.get_state("south").0, get_accounts(&view)),
+            (balance, (vec![], loss))
+        );
+    }
+}
+
+#[test]
+#[should_panic(expected = "a part is omitted")]
+fn known_issue_a_correction_before_the_dispatch_omits_the_third_part() {
+    let mut view = View::new();
+    let parts = [50, 30, 20]
+        .map(|quantity| view.write_offline("bo", build_receipt("rice", quantity, quantity)));
+    parts.iter().for_each(|part| _ = view.merge(part));
+    for part in &parts[1..] {
+        view.write("ana", build_decision("conflict.correct", part));
+    }
+    assert!(view.get_row(["south", "rice", ""]).needs_recount());
+    assert_eq!(view.get_state("south").0, 100, "a part is omitted");
+}

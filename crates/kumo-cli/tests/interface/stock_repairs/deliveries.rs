@@ -200,6 +200,27 @@ fn amendment_of_a_receipt_withdraws_only_its_own_acknowledged_loss() {
 }
 
 #[test]
+fn amendment_of_a_dispatch_reduces_the_acknowledgment_of_rules_5() {
+    let hub = TestNode::start_with_rules(5);
+    let receipts = hub.write_confirmed(&build_shipment());
+    hub.write_confirmed(&[
+        build_receipt("S", &[("rice", 100, 90)]),
+        json!({"type": "loss.acknowledge", "site": "camp", "item": "rice", "quantity": 10}),
+        build_dispatch("T", &[("rice", 100)]),
+        build_receipt("T", &[("rice", 100, 93)]),
+    ]);
+    hub.run_json(&[
+        "amend",
+        get_id(&receipts[2]),
+        "--item",
+        "rice",
+        "--quantity",
+        "90",
+    ]);
+    assert_eq!(list_losses(&hub), json!([7]));
+}
+
+#[test]
 fn second_scan_is_refused_after_a_concurrent_amendment_of_the_dispatch() {
     let hub = TestNode::start_founder();
     let receipts = hub.write_confirmed(&build_shipment());
