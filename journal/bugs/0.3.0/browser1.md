@@ -12,6 +12,6 @@ A model tester found it on 2dee6307.
   `known_issue_two_equal_parts_of_a_delivery_are_taken_for_a_repetition` shows it.
 - **A client's own `conflict.correct`** omitted a different part too. Its node now drafts the same amendments, and saves them in one batch with it, unless the request has an amendment.
   `correction_of_one_conflict_counts_both_parts_of_a_delivery` failed first.
-- **Open:** A correction before the dispatch has merged omits the part, and flags its row.
+- **Before the dispatch has merged,** see [trucks8](trucks8.md).
 - **Tests.** `stock_repairs/deliveries.rs` in the interface tests: `correction_counts_both_parts_of_a_delivery_in_either_order`, `correction_omits_a_repeated_short_receipt_and_one_that_exceeds_the_dispatch`.
   `crates/kumo-http/console/test/deliveries.test.js`: "the correction of two devices' parts of one delivery counts both".
