@@ -40,6 +40,8 @@ The seeds in the table refer to the model of that moment. Neither version found 
 
 A third version lets hubs and the unlimited device issue without the protection, and moves and restores devices while it is unacknowledged.
 Four of the 200 default seeds found the mistake in the first fix of [checker1](bugs/0.3.0/checker1.md).
+Of 52,000 histories from seed 3,000,000 on, one showed [escrow5](bugs/0.3.0/escrow5.md). Another failed because the model's membership
+lacked the raise, so a restore made no reservation of rules 5 obsolete (seed 3034228). After both fixes, seeds 4,000,000 to 4,099,999 passed at their first run.
 
 It omits the reconciler, the end of protection, wipes without a backup, clones, chain merges and `precheck=false`. No device is moved
 by an admin that lacks a pending protection.
