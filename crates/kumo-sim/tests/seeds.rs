@@ -124,6 +124,15 @@ fn seeds_that_once_failed_in_other_modes_keep_every_promise() {
     );
     assert_eq!(run_seed_with_camps(1_914_000_429).err(), None);
     assert_eq!(run_seed_with_camps(710_021_017).err(), None);
+    let options = kumo_sim::RunOptions {
+        has_short_periods: true,
+        is_aged: true,
+        ..Default::default()
+    };
+    assert_eq!(
+        kumo_sim::run_seed_with_options(1_000_740_004_048, options).err(),
+        None
+    );
 }
 
 #[test]

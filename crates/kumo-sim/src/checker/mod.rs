@@ -53,6 +53,8 @@ pub(crate) struct Checker {
     models: Vec<Model>,
     /// The confirmed order.
     confirmed: Vec<(EntryId, Outcome)>,
+    /// The confirmed membership entries of each writer.
+    confirmed_changes: BTreeMap<PublicKey, Vec<EntryId>>,
     /// The heads hash of each checkpoint count and order hash seen.
     heads_hashes: BTreeMap<(u64, String), Hash>,
 }
@@ -67,6 +69,7 @@ impl Checker {
             access: AccessChecker::default(),
             models: vec![Model::new(genesis_state, application)],
             confirmed: Vec::new(),
+            confirmed_changes: BTreeMap::new(),
             heads_hashes: BTreeMap::new(),
         }
     }
@@ -74,6 +77,14 @@ impl Checker {
     /// The longest chain that any node has held.
     pub fn chain(&self) -> &ChainState {
         &self.models[self.models.len() - 1].chain
+    }
+
+    pub fn iter_confirmed_changes(&self, writer: &PublicKey) -> impl Iterator<Item = EntryId> {
+        self.confirmed_changes
+            .get(writer)
+            .into_iter()
+            .flatten()
+            .copied()
     }
 
     fn newest_logs(&self) -> &logs::LogModel {
@@ -417,6 +428,12 @@ impl Checker {
                 outcome => outcome,
             };
             self.confirmed.push((entry.id, outcome));
+            if matches!(entry.parse().payload, Payload::Membership(_)) {
+                self.confirmed_changes
+                    .entry(entry.writer)
+                    .or_default()
+                    .push(entry.id);
+            }
             outcomes.push(self.describe_outcome(&model, entry, outcome));
         }
         let positions = (self.ledger).check_outcomes(model.chain.confirmed_length(), &outcomes)?;

@@ -39,7 +39,7 @@ pub(crate) struct StagedAllowance<'a> {
     pub needs_repair: bool,
     /// Its stored entries, for the membership changes that its view omits.
     pub tail: Option<TailSnapshot>,
-    /// Its acknowledged membership changes, which leave `tail` once confirmed, possibly before its view has them.
+    /// Its acknowledged or confirmed membership changes, which leave `tail` once confirmed, possibly before its view has them.
     pub saved_changes: Vec<EntryId>,
     pub branches: &'a StoredBranches,
 }

@@ -269,6 +269,7 @@ impl Cluster {
                     }
                     _ => None,
                 })
+                .chain(self.checker.iter_confirmed_changes(&state.key))
                 .collect(),
             branches: &state.branches,
         };
