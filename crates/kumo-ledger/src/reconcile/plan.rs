@@ -148,8 +148,14 @@ impl Plan {
         }
         let is_order_certain = estimate.is_certain;
         let is_confirmed = is_order_certain && estimate.balance == row.balance.into();
+        // A line that changes only variances never follows a reconcile, so it cannot repeat.
+        let needs_variances = is_confirmed
+            && !earlier_parts.is_empty()
+            && !records
+                .last_writer
+                .is_some_and(|(_, is_reconcile)| is_reconcile);
         // A row without the cause `CONCURRENT` needs a line only for the variances of its counts.
-        if has_ordered_entries(row) && (earlier_parts.is_empty() || !is_confirmed) {
+        if has_ordered_entries(row) && !needs_variances {
             return Ok(());
         }
         if history.writer.rules_version >= crate::RULES_VERSION_6 {
@@ -184,8 +190,7 @@ impl Plan {
             self.count_ids.extend(counts.map(|origin| origin.id));
         }
         // The earlier counts get their variances even if neither the balance nor the flag changes.
-        let variance_effect =
-            (is_confirmed && !earlier_parts.is_empty()).then_some((0, !has_ordered_entries(row)));
+        let variance_effect = needs_variances.then_some((0, !has_ordered_entries(row)));
         if let Some((delta, needs_recount)) = choose_effect(row, estimate).or(variance_effect) {
             let version = RowVersion::new(row, history.writer.periods.current());
             let encode = |delta| {

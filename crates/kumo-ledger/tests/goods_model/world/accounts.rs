@@ -256,6 +256,11 @@ fn an_acceptance_of_one_of_three_open_trips_flags_its_row() {
 }
 
 #[test]
+fn the_variances_of_more_than_16_concurrent_counts_need_one_reconcile() {
+    crate::check_seeds([3_013_040_733].into_iter());
+}
+
+#[test]
 fn each_check_fails_under_rules_5() {
     let mut missing_prefixes = vec!["transit:", "losses:", "sound history:", "Merged:"];
     for seed in FIRST_DELIVERY_SEED..FIRST_DELIVERY_SEED + 5_000 {
