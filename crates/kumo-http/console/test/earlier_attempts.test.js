@@ -107,6 +107,15 @@ for (const isWiped of [false, true]) {
   });
 }
 
+async function assertDatedRetry() {
+  await advanceClocks(2 * HOUR_SECONDS);
+  await findButton(page, "Save").tap();
+  await waitForWrite("Issue 10");
+  const { items } = await device.sendRequest("GET", `/v1/stock-card?site=${device.site}&item=rice`);
+  const [receiptTime, issueTime] = items.map((/** @type {any} */ line) => Date.parse(line.time));
+  assert.ok(issueTime - receiptTime < HOUR_SECONDS * 1000, JSON.stringify(items));
+}
+
 for (const isNodeDown of [false, true]) {
   test(`a retry keeps its time after ${isNodeDown ? "a crash" : "a lost request"}`, { skip }, async () => {
     await openConsole([buildReceive(device.site, "rice", 100)]);
@@ -117,11 +126,20 @@ for (const isNodeDown of [false, true]) {
     await findButton(page, "Save").tap();
     await waitForAlert("may or may not be saved");
     if (isNodeDown) await restartDevice();
-    await advanceClocks(2 * HOUR_SECONDS);
-    await findButton(page, "Save").tap();
-    await waitForWrite("Issue 10");
-    const { items } = await device.sendRequest("GET", `/v1/stock-card?site=${device.site}&item=rice`);
-    const [receiptTime, issueTime] = items.map((/** @type {any} */ line) => Date.parse(line.time));
-    assert.ok(issueTime - receiptTime < HOUR_SECONDS * 1000, JSON.stringify(items));
+    await assertDatedRetry();
   });
 }
+
+// Known issue console8: the key is random and the node may have been restored, so the body must not change.
+test("a retry keeps its time after its node has hung and restarted", { skip, todo: true }, async () => {
+  await openConsole([buildReceive(device.site, "rice", 100)]);
+  await findButton(findRow("rice"), "Issue").tap();
+  await page.locator("dialog [name=quantity]").fill("10");
+  await page.route(/\/v1\/operations$/, (route) => route.abort(), { times: 1 });
+  device.child?.kill("SIGSTOP");
+  await findButton(page, "Save").tap();
+  await waitForAlert("may or may not be saved");
+  await device.stop("SIGKILL");
+  await restartDevice();
+  await assertDatedRetry();
+});

@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { afterEach, beforeEach, test } from "node:test";
 import {
+  advanceClocks,
   buildIssue,
   buildReceive,
   device,
@@ -68,11 +69,11 @@ test("a movement asks whether the last count includes it, if the variance can co
 });
 
 test("a movement that equals the variance of an old count asks whether that includes it", async () => {
-  const occurredAt = `${new Date(Date.now() - 3_600_000).toISOString().slice(0, 19)}Z`;
   await openConsole([
     buildReceive(device.site, "oil", 30),
-    { type: "stock.count", site: device.site, item: "oil", counted: 25, occurred_at: occurredAt },
+    { type: "stock.count", site: device.site, item: "oil", counted: 25 },
   ]);
+  await advanceClocks(3600);
   await submitDialog(findRow("oil").first(), "Issue", { quantity: "5" });
   await findButton(page, "Before the count").tap();
   await waitForWrite("Issue 5 × oil");
