@@ -36,6 +36,7 @@ fn precheck_entry(
         clock_offset_ms: 0,
         membership: reader.chain().membership(),
         can_write: &|name| reader.chain().membership().can_write(name),
+        lost_attempt_time_ms: None,
         may_lack_own_writes: false,
         restrictions: &[],
         writer_role_start: 0,

@@ -276,6 +276,7 @@ impl<'a> Replay<'a> {
             clock_offset_ms: 0,
             membership: &Default::default(),
             can_write: &|_| true,
+            lost_attempt_time_ms: None,
             may_lack_own_writes: false,
             restrictions: &[],
             writer_role_start: 0,

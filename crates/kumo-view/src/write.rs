@@ -49,6 +49,7 @@ pub struct WriteGuard<'a> {
     has_unconfirmed_clock: bool,
     clock_offset_ms: i64,
     may_lack_own_writes: bool,
+    lost_attempt_time_ms: Option<i64>,
     restrictions: Option<Arc<[String]>>,
     writer_role_start: u64,
     _lock: MutexGuard<'a, ()>,
@@ -92,6 +93,7 @@ impl<'a> WriteGuard<'a> {
             has_unconfirmed_clock: false,
             clock_offset_ms: 0,
             may_lack_own_writes,
+            lost_attempt_time_ms: None,
             restrictions: may_lack_own_writes.then(|| shared.restrictions.read().clone()),
             writer_role_start: readers[0].find_writer_role_start(&header.writer),
             readers,
@@ -233,6 +235,11 @@ impl<'a> WriteGuard<'a> {
     /// Sets the timestamp of the next entries, which is 0 at first.
     pub fn set_timestamp_ms(&mut self, timestamp_ms: i64) {
         self.timestamp_ms = timestamp_ms;
+    }
+
+    /// Sets [`WriterView::lost_attempt_time_ms`] for the next entries, which is `None` at first.
+    pub fn set_lost_attempt_time_ms(&mut self, time_ms: Option<i64>) {
+        self.lost_attempt_time_ms = time_ms;
     }
 
     /// Sets [`WriterView::has_precheck`] for the next entries, which is `true` at first.
@@ -397,6 +404,7 @@ impl<'a> WriteGuard<'a> {
             can_write: &|name| latest.chain().membership().can_write(name),
             has_unconfirmed_clock: self.has_unconfirmed_clock,
             may_lack_own_writes: self.may_lack_own_writes,
+            lost_attempt_time_ms: self.lost_attempt_time_ms,
             restrictions: self.restrictions.as_deref().unwrap_or_default(),
             writer_role_start: self.writer_role_start,
             latest,

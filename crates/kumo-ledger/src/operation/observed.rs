@@ -37,6 +37,10 @@ const OVERLAP_OFFSET: u32 = 28;
 const EARLY_ACCEPTANCE_BIT: u64 = 1 << (OVERLAP_OFFSET - 1);
 
 impl Observed {
+    /// From rules version 6 on, a movement records this cause if it may repeat an earlier attempt that its node does not
+    /// store. Its timestamp is then only an upper bound of its time. The cause flags no row.
+    pub(crate) const LOST_ATTEMPT_MARK: RecountCauses = RecountCauses::STALE_COUNT;
+
     /// For a receipt, returns the number of earlier receipts of its shipment.
     #[inline]
     pub(crate) fn get_receipt_count(&self) -> u64 {

@@ -8,8 +8,8 @@ use super::posting::{DecisionDetails, IMPORT_REASON};
 use super::replay::{ExecutedEntry, Replay};
 use super::{LOSS_TAG, MAX_RECENT_COUNTS, Posting, PostingFlags};
 use crate::operation::{
-    Action, Decision, DecisionKind, Movement, MovementKind, Operation, Target, decode_operations,
-    visit_entry,
+    Action, Decision, DecisionKind, Movement, MovementKind, Observed, Operation, Target,
+    decode_operations, visit_entry,
 };
 use crate::rows::{RecountCauses, StockKey, Table, decode_key};
 use crate::{StockEffect, tag};
@@ -467,6 +467,11 @@ fn describe_change<'a>(
                 options.precedes_count(stock.site),
             );
             (posting.flags).set(PostingFlags::FOLLOWS_COUNTS, options.follows_counts());
+            if (operation.observed.recount_causes).contains(Observed::LOST_ATTEMPT_MARK)
+                && !options.precedes_count(stock.site)
+            {
+                posting.flags |= PostingFlags::LOST_ATTEMPT;
+            }
         }
         Action::Reconcile { .. } if posting.flags.contains(PostingFlags::HAS_DATE) => {
             occurred_at = Some(timestamp + posting.time_offset)

@@ -85,6 +85,20 @@ bitflags::bitflags! {
         const FOLLOWS_COUNTS = 1 << 7;
         /// On a count, instead of `BEFORE_COUNT`: its writer may have seen entries that followed its date.
         const ORDERED_BY_DATE = 1 << 2;
+        /// On a movement, instead of `BEFORE_COUNT` and `FOLLOWS_COUNTS`: it may repeat a lost attempt of an unknown time.
+        const LOST_ATTEMPT = 1 << 2 | 1 << 7;
+    }
+}
+
+impl PostingFlags {
+    /// Whether a movement has [`Self::BEFORE_COUNT`].
+    pub fn precedes_count(self) -> bool {
+        self.contains(Self::BEFORE_COUNT) && !self.contains(Self::LOST_ATTEMPT)
+    }
+
+    /// Whether a movement has [`Self::FOLLOWS_COUNTS`].
+    pub fn follows_counts(self) -> bool {
+        self.contains(Self::FOLLOWS_COUNTS) && !self.contains(Self::LOST_ATTEMPT)
     }
 }
 

@@ -52,6 +52,15 @@ impl Preparer<'_> {
                 self.check_included_change(key, &row, delta, observed);
                 return Ok::<_, Infallible>(());
             }
+            if let Some(max_time) = self.get_lost_attempt_time()
+                && options.occurred_at.is_none()
+                && delta != 0
+            {
+                observed.recount_causes |= Observed::LOST_ATTEMPT_MARK;
+                if self.may_include_lost_attempt(&row, delta, max_time) {
+                    observed.recount_causes |= RecountCauses::UNCERTAIN_TIME;
+                }
+            }
             if let Some(occurred_at) = options.occurred_at.filter(|_| row.was_counted()) {
                 counts.is_before_count = row.counted_at().is_some_and(|time| {
                     occurred_at < time && time <= now + MAX_RECORDING_DELAY_SECONDS
@@ -99,6 +108,26 @@ impl Preparer<'_> {
         });
     }
 
+    /// Returns [`WriterView::lost_attempt_time_ms`](kumo_view::WriterView::lost_attempt_time_ms) in Unix seconds.
+    fn get_lost_attempt_time(&self) -> Option<u64> {
+        (self.view.lost_attempt_time_ms)
+            .filter(|_| self.executor.has_rules_6())
+            .map(|time_ms| (time_ms / 1000).try_into().unwrap_or(0))
+    }
+
+    /// Whether a count of `row` may include a change of `delta` that was first recorded at or before `max_time`.
+    fn may_include_lost_attempt(&self, row: &StockRow, delta: i64, max_time: u64) -> bool {
+        let variance = row.last_count.variance();
+        if row.counted_at() > Some(max_time) {
+            // A recount that finds no variance must end the flags.
+            return variance.signum() == delta.signum() && variance.abs() >= delta.abs();
+        }
+        // The row stores no variance of the counts before the last.
+        row.count_since(row.counts, self.executor.period - 1) > 1
+            || (row.last_count.get_included_changes())
+                .is_some_and(|[min, max]| (min..=max).contains(&delta))
+    }
+
     pub(super) fn observe_count(&mut self, count: &mut Count<'_>, observed: &mut Observed) {
         // Only an entry from history has a prefix or a writer period.
         let is_resent = self.bytes[1] != 0;
@@ -108,6 +137,13 @@ impl Preparer<'_> {
         let shown_quantity = count
             .observed_balance
             .filter(|&quantity| quantity != row.quantity() as i64 && !is_resent);
+        // Nothing in such a count shows which movements preceded its first attempt.
+        let may_be_late_retry = count.observed_balance.is_none()
+            && count.occurred_at.is_none()
+            && observed.client_instance.is_none()
+            && row.count_since(row.reports, period - 1) > 0
+            && (self.get_lost_attempt_time())
+                .is_some_and(|time| self.now() <= time + MAX_RECORDING_DELAY_SECONDS);
         count.observed_balance = shown_quantity.or(Some(row.balance));
         observed.has_unconfirmed_clock = self.view.has_unconfirmed_clock;
         let instance = observed.client_instance.take();
@@ -127,7 +163,7 @@ impl Preparer<'_> {
                         || (is_late && may_lack_reports))
             }
         };
-        if is_resent {
+        if is_resent || may_be_late_retry {
             observed.recount_causes |= RecountCauses::STALE_COUNT;
         } else if shown_quantity.is_some()
             || is_other_instance

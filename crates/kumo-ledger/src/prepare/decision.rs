@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use kumo_ledger_frozen::query::EndedOffers;
-use kumo_view::{Conflict, ViewError};
+use kumo_view::{Conflict, Reason, ViewError};
 
 use super::Preparer;
 use crate::operation::{
@@ -119,6 +119,14 @@ impl Preparer<'_> {
         }
         if matches!(decision.kind, DecisionKind::Correct | DecisionKind::Resolve) {
             return Ok(Target::from_entry(&[]));
+        }
+        if matches!(&entry, Ok(Some(entry)) if entry.outcome.reason() == Some(Reason::DUPLICATE)) {
+            self.executor.reject(NOT_FOUND, || {
+                format!(
+                    "entry {id} is a `duplicate` of another attempt of its request, which may still count; \
+                     reverse or amend that entry instead"
+                )
+            });
         }
         let target = match entry {
             Ok(Some(entry))

@@ -57,6 +57,7 @@ fn execute_corrections<'a>(
         clock_offset_ms: 0,
         membership: chain.membership(),
         can_write: &|_| true,
+        lost_attempt_time_ms: None,
         may_lack_own_writes: false,
         restrictions: &[],
         writer_role_start: 0,

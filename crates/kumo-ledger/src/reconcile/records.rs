@@ -235,6 +235,7 @@ impl RowRecords {
         let is_unseen = self
             .seen_checkpoints
             .is_none_or(|(min_seen, _)| origin.checkpoint_index >= min_seen);
+        self.has_duplicate |= flags.contains(PostingFlags::LOST_ATTEMPT) && is_unseen;
         if flags.contains(PostingFlags::MAY_BE_RETRY) && is_unseen {
             let index = self.first_attempt_index.get_or_insert(u64::MAX);
             *index = origin.checkpoint_count.min(*index);
@@ -277,7 +278,7 @@ impl RowRecords {
             }
             (Some(_), _) | (None, Outcome::Rejected(Reason::DUPLICATE)) => {}
             // Only a clerk's `before_count` is kept. The writer's node derived its own from two wall clocks.
-            (None, _) if flags.contains(PostingFlags::BEFORE_COUNT) => {
+            (None, _) if flags.precedes_count() => {
                 self.has_undated_inflow |= posting.nominal_delta > 0
             }
             (None, _) => self.postings.push(PostingRecord {
@@ -288,7 +289,7 @@ impl RowRecords {
                             posting.nominal_delta.saturating_add(delta)
                         }),
                     occurred_at_ms,
-                    follows_counts: flags.contains(PostingFlags::FOLLOWS_COUNTS),
+                    follows_counts: flags.follows_counts(),
                 },
                 outcome,
                 observed_counts: posting.observed_counts,
@@ -302,7 +303,7 @@ impl RowRecords {
         let (offset, variance) = match posting.counted {
             _ if posting.flags.contains(PostingFlags::NO_EFFECT) => return,
             Some(_) => (posting.time_offset, posting.nominal_delta),
-            None if posting.flags.contains(PostingFlags::BEFORE_COUNT) => return,
+            None if posting.flags.precedes_count() => return,
             None => (posting.variance_time_offset, posting.variance()),
         };
         (self.variances)

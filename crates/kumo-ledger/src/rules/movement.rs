@@ -6,7 +6,7 @@ use kumo_view::Reason;
 
 use super::{Executor, Mode, describe_stock};
 use crate::operation::{
-    EARLIER_RULES_PERIOD, Movement, MovementKind, MovementOptions, Operation, Posting,
+    EARLIER_RULES_PERIOD, Movement, MovementKind, MovementOptions, Observed, Operation, Posting,
 };
 use crate::reason::INSUFFICIENT_STOCK;
 use crate::rows::{Recording, RecountCauses, Reservation, StockRow};
@@ -16,6 +16,9 @@ impl Executor<'_> {
     #[inline(always)]
     pub(super) fn execute_movement(&mut self, movement: &Movement<'_>, operation: &Operation<'_>) {
         let mut causes = self.entry_causes | operation.observed.recount_causes;
+        if causes.contains(Observed::LOST_ATTEMPT_MARK) && self.has_rules_6() {
+            causes -= Observed::LOST_ATTEMPT_MARK;
+        }
         if movement.options.requests_recount {
             causes |= RecountCauses::REQUESTED;
         }

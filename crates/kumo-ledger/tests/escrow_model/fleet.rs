@@ -284,6 +284,7 @@ impl Fleet {
             clock_offset_ms: 0,
             membership: &view.membership,
             can_write: &|name| view.membership.can_write(name),
+            lost_attempt_time_ms: None,
             may_lack_own_writes: disk.is_suspended,
             restrictions: match disk.is_suspended {
                 true => &self.restrictions[node],

@@ -268,3 +268,61 @@ fn claim_of_protected_stock_that_equals_the_variance_sets_no_flag() {
         assert_eq!(!view.get_state("north").1.is_empty(), is_completed);
     }
 }
+
+/// Counts each of `quantities` an hour apart in a row of 100. The next writes may repeat a lost attempt.
+fn count_before_retry(quantities: &[u64]) -> View {
+    let mut view = View::new().with_stock(100);
+    for &counted in quantities {
+        view.write("bo", build_count(counted));
+        view.timestamp_ms += 3_600_000;
+    }
+    view.lost_attempt_time_ms = Some(view.timestamp_ms);
+    view
+}
+
+#[test]
+fn a_retry_of_a_lost_attempt_flags_a_row_whose_count_may_include_it() {
+    for (quantities, expected) in [
+        (&[][..], (90, RecountCauses::empty())),
+        (&[100], (90, RecountCauses::empty())),
+        (&[70], (60, RecountCauses::UNCERTAIN_TIME)),
+        (&[70, 70], (60, RecountCauses::UNCERTAIN_TIME)),
+    ] {
+        let mut view = count_before_retry(quantities);
+        view.write("ana", build_issue(10));
+        assert_eq!(view.get_state("north"), expected, "{quantities:?}");
+    }
+}
+
+#[test]
+fn a_recount_without_a_variance_ends_the_flags_of_possible_retries() {
+    let mut view = count_before_retry(&[70]);
+    view.write("ana", build_issue(10));
+    for (counted, expected) in [
+        (60, (50, RecountCauses::empty())),
+        (20, (10, RecountCauses::UNCERTAIN_TIME)),
+    ] {
+        view.timestamp_ms += 3_600_000;
+        view.write("ana", build_count(counted));
+        view.timestamp_ms += 3_600_000;
+        view.write("ana", build_issue(10));
+        assert_eq!(view.get_state("north"), expected);
+    }
+}
+
+#[test]
+fn a_retry_of_a_lost_count_without_a_form_flags_its_row() {
+    let mut view = count_before_retry(&[]);
+    view.write("ana", build_count(90));
+    assert_eq!(view.get_state("north"), (90, RecountCauses::STALE_COUNT));
+}
+
+#[test]
+fn the_refusal_to_reverse_a_duplicate_names_the_other_attempt() {
+    let mut view = View::new().with_stock(100);
+    let retry = view.write_offline("ana", build_issue(10));
+    (view.replay).insert_rejection(retry.id, kumo_view::Reason::DUPLICATE);
+    assert_eq!(view.merge(&retry), "duplicate");
+    let message = view.assert_refused("ana", build_decision("entry.reverse", &retry), "not_found");
+    assert!(message.contains("another attempt"), "{message}");
+}

@@ -49,6 +49,7 @@ pub struct View {
     /// Whether the next entries are those of a merged chain.
     pub is_merging_chain: bool,
     pub writer_role_start: u64,
+    pub lost_attempt_time_ms: Option<i64>,
     /// The request that the next entries carry under rules versions 3 and 4.
     pub request: Option<RequestPart>,
     pub revoked_writer: Option<&'static str>,
@@ -80,6 +81,7 @@ impl View {
             has_precheck: true,
             is_merging_chain: false,
             writer_role_start: 0,
+            lost_attempt_time_ms: None,
             request: None,
             revoked_writer: None,
             membership: Membership::default(),
@@ -135,6 +137,7 @@ impl View {
             clock_offset_ms: self.clock_offset_ms,
             membership: &self.membership,
             can_write: &|name| self.revoked_writer != Some(name),
+            lost_attempt_time_ms: self.lost_attempt_time_ms,
             may_lack_own_writes: false,
             restrictions: &[],
             writer_role_start: self.writer_role_start,

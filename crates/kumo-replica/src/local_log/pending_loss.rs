@@ -21,6 +21,9 @@ const BARRIER_SUFFIX: &[u8] = b"b";
 /// The key suffix of the record that an import or the operator has supplied the view since the last loss.
 const ACCEPTED_VIEW_SUFFIX: &[u8] = b"a";
 
+/// The key suffix of the record with the wall time at which the node accepted writes again after its last loss.
+const RESUME_TIME_SUFFIX: &[u8] = b"t";
+
 /// How a disk lost data.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum LossKind {
@@ -66,6 +69,11 @@ pub(super) fn record_accepted_view(storage: &mut Storage) {
     }
 }
 
+/// The wall time at which the node accepted writes again after it last lost some. No lost write is later.
+pub(super) fn read_resume_time_ms(storage: &Storage) -> Option<i64> {
+    RecordKind::PendingLoss.read(storage, RESUME_TIME_SUFFIX)
+}
+
 fn build_barrier_deletion() -> RecordChange {
     RecordChange::delete(&RecordKind::PendingLoss.build_key(BARRIER_SUFFIX))
 }
@@ -82,6 +90,8 @@ pub(crate) struct LossRecovery {
     /// The checkpoint count at which this process began to serve clients.
     first_count: Option<u64>,
     retry_at: Duration,
+    /// Whether this process has stored the record of [`read_resume_time_ms`].
+    has_resume_time: bool,
 }
 
 impl LossRecovery {
@@ -93,6 +103,7 @@ impl LossRecovery {
             barrier: RecordKind::PendingLoss.read(storage, BARRIER_SUFFIX),
             first_count: None,
             retry_at: Duration::ZERO,
+            has_resume_time: false,
         }
     }
 
@@ -107,6 +118,13 @@ impl LossRecovery {
         let Some(kind) = readiness.pending_loss.filter(|_| readiness.is_writable()) else {
             return;
         };
+        let may_lack_writes =
+            kind == LossKind::Restore || !context.storage.list_losses().is_empty();
+        if may_lack_writes && !self.has_resume_time {
+            let key = RecordKind::PendingLoss.build_key(RESUME_TIME_SUFFIX);
+            let time_ms = codec::encode(&context.env.time().compute_timestamp_ms());
+            self.has_resume_time = context.storage.put_record(&key, time_ms).is_ok();
+        }
         let Some(reader) = view.read(ViewKind::Latest) else {
             return;
         };

@@ -186,6 +186,8 @@ impl LocalWriter {
             return Ok(reply);
         }
         let mut evidence_schedule = self.evidence_schedule;
+        let now_ms = env.time().compute_timestamp_ms();
+        guard.set_lost_attempt_time_ms(requests.find_lost_attempt_time_ms(storage, now_ms));
         let attach_evidence = |operation: &[u8], clock| {
             evidence_schedule.attach_if_due(head.log, clock, |evidence| {
                 view.application()

@@ -22,7 +22,7 @@ use kumo_view::{
 };
 
 pub(super) use self::{earlier_attempts::has_earlier_attempt, issued_key::IssuedKey};
-use super::writer::Write;
+use super::{pending_loss::read_resume_time_ms, writer::Write};
 use crate::{
     Idempotency, RequestError,
     context::{records::RecordKind, storage::ChainStorage},
@@ -141,6 +141,17 @@ impl RequestEncoder {
             }
         };
         Ok((operation.into(), Some(request)))
+    }
+
+    /// Returns [`WriterView::lost_attempt_time_ms`](kumo_view::WriterView::lost_attempt_time_ms) for a write at `now_ms`.
+    pub fn find_lost_attempt_time_ms(&self, storage: &ChainStorage, now_ms: i64) -> Option<i64> {
+        match self {
+            Self::Unkeyed | Self::Issued(_) => None,
+            Self::IssuedEarlier(_) => Some(now_ms),
+            // The node would have kept the key of a lost attempt for that long.
+            Self::Client(_) => read_resume_time_ms(storage)
+                .filter(|time_ms| now_ms - time_ms <= records::IDEMPOTENCY_LIFETIME_MS),
+        }
     }
 
     /// Counts the requests that `guard` has evaluated as known to this disk.

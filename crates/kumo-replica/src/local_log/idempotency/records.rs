@@ -15,7 +15,7 @@ use crate::{
 };
 
 /// The age from which an idempotency key may be forgotten.
-const IDEMPOTENCY_LIFETIME_MS: i64 = 8 * 24 * 3600 * 1000;
+pub(super) const IDEMPOTENCY_LIFETIME_MS: i64 = 8 * 24 * 3600 * 1000;
 /// The number of idempotency keys that are kept whatever their age.
 pub(super) const MIN_RECORD_COUNT: usize = 50_000;
 const IDEMPOTENCY_SWEEP_INTERVAL: Duration = Duration::from_secs(3600);
