@@ -16,6 +16,9 @@ const LOCAL_INDEX_TIMEOUT: Duration = Duration::from_secs(15);
 const ADDRESS_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 const LINK_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
+/// A copy of `data/addresses` at the end of the join. It is outside `data/`, so that a wiped node knows more hubs than its inviter.
+pub(crate) const JOIN_ADDRESS_FILE: &str = "join-addresses";
+
 /// Runs the node in `directory` until its view includes its own membership, and stops it. Call it after
 /// [`Invitation::join_database`](crate::Invitation::join_database). A repeated call keeps earlier progress.
 pub async fn download_first_view(
@@ -45,6 +48,11 @@ pub async fn download_first_view_with(
     let result = wait_for_membership(&node, application_name, report_progress).await;
     if result.is_ok() {
         save_hub_addresses(&node).await;
+        // Without the copy, the configured peers remain.
+        let _ = std::fs::copy(
+            directory.data_path().join("addresses"),
+            directory.path().join(JOIN_ADDRESS_FILE),
+        );
         if let Ok(length) = node
             .read_view(ViewKind::Confirmed)
             .map(|reader| reader.length())

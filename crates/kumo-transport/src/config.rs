@@ -27,6 +27,8 @@ pub struct TransportConfig {
     pub peers: Vec<PeerHint>,
     /// The file in which learned addresses are remembered. Its loss or damage is harmless.
     pub address_file: Option<PathBuf>,
+    /// An older copy of `address_file`, which is read if that has no other node's address.
+    pub fallback_address_file: Option<PathBuf>,
     /// Whether to announce this node and find its peers on the LAN with mDNS. It has no effect if
     /// `listen` is a loopback address.
     pub lan_discovery: bool,
@@ -49,6 +51,7 @@ impl TransportConfig {
             site: String::new(),
             peers: Vec::new(),
             address_file: None,
+            fallback_address_file: None,
             lan_discovery: false,
             configured_peers_only: false,
             accepts_connections: true,

@@ -85,7 +85,10 @@ impl Gossip {
     /// Loads the remembered records, and gives their addresses to `topology`.
     pub fn open(config: &TransportConfig, topology: &mut Topology) -> Self {
         let mut book = AddressBook::new(config.database, config.keypair.clone());
-        if let Some(path) = &config.address_file {
+        for path in (config.address_file.iter()).chain(&config.fallback_address_file) {
+            if (book.records()).any(|stored| stored.record.key != book.get_own_key()) {
+                break;
+            }
             let result =
                 fs::read(path).and_then(|bytes| book.load_file(&bytes).map_err(io::Error::other));
             if let Some(error) = result

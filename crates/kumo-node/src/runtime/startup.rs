@@ -148,6 +148,8 @@ fn build_transport_config(
         );
     }
     config.address_file = Some(data_path.join("addresses"));
+    config.fallback_address_file =
+        Some(data_path.with_file_name(crate::first_view::JOIN_ADDRESS_FILE));
     config.configured_peers_only = settings.configured_peers_only.unwrap_or(false);
     config.quic = settings.quic.unwrap_or(true);
     config.lan_discovery = settings.discovery.unwrap_or(true);
