@@ -2,6 +2,7 @@
 
 The only hub has the right time. One tablet has been 400 days behind since before it joined, and reboots offline. Another
 is 400 days ahead, and connected. With --control, the first restarts without a reboot, and the second has the right time.
+Only --fast checks the second.
 """
 
 from trucks_support import *
@@ -20,8 +21,9 @@ def run_test(fleet):
     slow.restart_process(is_reboot=not IS_CONTROL)
     receipt = slow.try_operation(issue)
     fleet.check_condition(not receipt, f"the issue of the expired lot gives {receipt}")
-    receipt = fast.try_operation({**issue, "lot": "usable"})
-    fleet.check_condition(receipt, f"the issue of the usable lot gives {receipt}")
+    if "--fast" in sys.argv:
+        receipt = fast.try_operation({**issue, "lot": "usable"})
+        fleet.check_condition(receipt, f"the issue of the usable lot gives {receipt}")
 
 
 run_scenario(run_test)
