@@ -321,7 +321,13 @@ impl Replay<'_> {
         } else if has_effect && posting.variance() != 0 {
             let mut times =
                 (self.rows).update_history(key, position, |history| history.count_times.clone())?;
-            if times.len() >= MAX_RECENT_COUNTS && times.iter().all(|&other| other >= time) {
+            // A reconcile names its count, which a merge may have ordered before others with earlier times.
+            let lacks_named_count = posting.type_tag == tag::STOCK_RECONCILE
+                && posting.flags.contains(PostingFlags::HAS_DATE)
+                && !times.contains(&time);
+            if times.len() >= MAX_RECENT_COUNTS
+                && (lacks_named_count || times.iter().all(|&other| other >= time))
+            {
                 times.extend(self.list_count_times(key, posting.lot)?);
             }
             let count_time = posting.find_count(time, &times, |&time| time).copied();

@@ -285,3 +285,29 @@ fn the_comparison_of_totals_fails_under_rules_5() {
         run_history(seed, FIRST_PERIOD_RULES_VERSION).is_err_and(|text| text.starts_with("totals"))
     }));
 }
+
+#[test]
+fn a_count_that_is_ordered_before_17_concurrent_ones_gets_its_variance() {
+    let mut history = History {
+        fleet: Fleet::new(0, NODE_COUNT - 2, RULES_VERSION, None),
+        shelves: Default::default(),
+        expected: BTreeMap::new(),
+        pending: Vec::new(),
+    };
+    history.shelves[0].quantity = 100;
+    let receipt = json!({"type": "stock.receive", "site": "camp", "item": "rice", "lot": "A", "quantity": 100});
+    history.save_operation(3, &receipt);
+    for hour in 0..18 {
+        history.fleet.now_ms += HOUR_MS;
+        history.count_lots(if hour == 9 { 2 } else { 3 }, &[0], false);
+    }
+    for node in [2, 3] {
+        history.fleet.synchronize_with_hub(node);
+    }
+    history.fleet.reconcile_until_idle().unwrap();
+    let variances = Vec::from_iter(history.read_totals().values().map(|totals| totals.adjusted));
+    assert!(
+        variances.iter().all(|&variance| variance == 0),
+        "{variances:?}"
+    );
+}
