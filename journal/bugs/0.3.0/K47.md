@@ -8,3 +8,5 @@
   It would also stall the hub for longer than a restart, whose scan runs in the background. A second review reached the same result by reading.
 - **Tests:** `known_issue_damage_to_both_copies_of_a_block_ends_the_process`, and for the recovery
   `the_logs_of_an_unreadable_archive_are_unknown_until_the_history_is_scanned`. The simulator still reports the panic as a failure.
+- **One fault suffices:** both copies are in one file, so truncating it under a running hub destroys both, as in seed 750004014 with `--periods --aged`.
+  A second file would limit this to damage of two files. That was not attempted.

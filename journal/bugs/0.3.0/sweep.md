@@ -25,3 +25,14 @@ All of these seeds but the first need `--late-retries`.
 The last two have only their seeds as tests, which reach the cases only with the present timing.
 
 The scripted tests that replace T22, and that of K91's early final receipt, each fail with their fix removed.
+
+## After the fixes for an aged fleet
+
+Another 10,920 fresh seeds ran on six builds, in eight combinations of modes and all four ranges of seeds. Four failed, and the last build ran 2,100 with no failure.
+
+| Seed | Cause | Change |
+| --- | --- | --- |
+| 710021017 | A running reload of keys ignored own logs that arrived later. | [sweep3](sweep3.md) |
+| 1000740004048, `--periods --aged` | The new status of [K60](K60.md) replaced that of own entries behind a damaged one, if their log was unknown too. | It applies only to other writers' entries without a gap. |
+| 2000740003025, `--no-plan` | The checker's: a write followed its node's staged membership change, which a view omits. That change was confirmed, and not yet acknowledged. | It also recognizes the node's confirmed changes. |
+| 750004014, `--periods --aged` | [K47](K47.md): an archive was truncated under a running hub. | None. |
