@@ -37,6 +37,7 @@ each group's preview with its correction. [week4](week4.md) has the flag rates.
 | The same, after a restart of the leader | A new leader read only the flagged rows. | It also searches the last 4,096 entries for counts, and replays those rows once. | `a_new_leader_corrects_the_variances_of_recounted_rows` |
 | The same in 3 of 20,000 histories, on a row that stayed flagged | A line that changed neither the balance nor the flag was omitted. | It is written if an earlier count needs it. | `a_row_that_keeps_its_balance_and_its_flag_gets_its_variances` |
 | After that fix, the leader wrote reconciles without end | With more than 16 counts, the index gave a part to the next count that it had cached, so the part stayed missing. | The index searches for the named count. A line that changes only variances never follows a reconcile. | `the_variances_of_more_than_16_concurrent_counts_need_one_reconcile`, `a_count_that_is_ordered_before_17_concurrent_ones_gets_its_variance` |
+| A false return left its source wrong, unflagged | The delivery was a conflict for its task, so no receipt looked repeated. Its correction omitted it, and flagged only the destination. | It flags the source too, unless that has `repeated_receipt`. A source that was recounted before the correction is flagged again. | `an_omitted_delivery_flags_the_source_of_a_false_return` |
 
 - **Seed 3,005,008,649 is undecidable, and flagged.** A device saw an offer of 1, missed its return and the next dispatch of 2, and accepted 1. That is the short second trip, or
   a contradicting report of the first while the second is on the road. The row has `repeated_receipt`, which the model now requires. See [week5](week5.md).

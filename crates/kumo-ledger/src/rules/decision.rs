@@ -447,11 +447,15 @@ impl Executor<'_> {
 
     /// Flags the rows of `receipt` that have neither the flag of a repetition nor a later count.
     fn flag_omitted_receipt(&mut self, receipt: &Movement<'_>, repost: Repost) {
-        // No other receipt may exist, and then nothing contradicts a return of the same goods to the source.
-        if self.has_rules_6() && repost.writer_period.is_outdated {
-            for posting in receipt.transit_postings() {
-                self.flag_stock(posting.stock_keys()[0], RecountCauses::DECISION);
-            }
+        // Nothing else may contradict a return of the same goods to the source.
+        for posting in receipt.transit_postings() {
+            self.update_stock(posting.stock_keys()[0], &mut |this, row| {
+                let is_flagged = row.causes.contains(RecountCauses::REPEATED_RECEIPT)
+                    && !repost.writer_period.is_outdated;
+                if this.has_rules_6() && !is_flagged {
+                    row.add_causes(RecountCauses::DECISION, this.context.id);
+                }
+            });
         }
         for posting in receipt.postings() {
             self.update_stock(posting.key, &mut |this, row| {

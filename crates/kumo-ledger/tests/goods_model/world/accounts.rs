@@ -261,6 +261,11 @@ fn the_variances_of_more_than_16_concurrent_counts_need_one_reconcile() {
 }
 
 #[test]
+fn an_omitted_delivery_flags_the_source_of_a_false_return() {
+    crate::check_seeds([3_014_018_560].into_iter());
+}
+
+#[test]
 fn each_check_fails_under_rules_5() {
     let mut missing_prefixes = vec!["transit:", "losses:", "sound history:", "Merged:"];
     for seed in FIRST_DELIVERY_SEED..FIRST_DELIVERY_SEED + 5_000 {
