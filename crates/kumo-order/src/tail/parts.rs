@@ -104,7 +104,7 @@ impl TailSnapshot {
     }
 
     /// The end of the part of `items` that begins at offset `start`: the first end of a request once it has reached
-    /// `part_cost`, of a run once it has reached twice that, or of `items`. It loads nothing.
+    /// `part_cost`, or the end of `items`. It loads nothing.
     ///
     /// The entries of a request have one log and one timestamp. Ends of runs alone would not do, since those of
     /// interleaved logs need never coincide.
@@ -127,9 +127,7 @@ impl TailSnapshot {
             (end, cost) = (end + 1, cost + *entry_cost);
             let is_inside_request = (remaining.peek())
                 .is_some_and(|next| (next.key, next.timestamp_ms) == (item.key, item.timestamp_ms));
-            if (cost >= part_cost && !is_inside_request)
-                || (cost >= 2 * part_cost && item.index + 1 == *run_end)
-            {
+            if cost >= part_cost && !is_inside_request {
                 break;
             }
         }

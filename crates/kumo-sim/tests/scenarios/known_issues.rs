@@ -292,3 +292,29 @@ fn known_issue_a_view_whose_thread_gets_no_cpu_trails_its_node() {
         Ok(())
     });
 }
+
+#[test]
+#[should_panic(expected = "a checkpoint ends inside the request")]
+fn known_issue_a_hub_confirms_a_part_of_a_long_request_from_a_slow_link() {
+    let (mut cluster, device) = (start_cluster(3, 1).unwrap(), 3);
+    confirm_write(&mut cluster, device).unwrap();
+    cluster.set_lane_rate(Some(8_000));
+    let lines = Vec::from_iter((0..10_000_u64).map(|index| {
+        let value = kumo_log::Hash::compute("test value", &[&index.to_le_bytes()]);
+        format!(r#"{{"type":"kv.put","key":"k{index}","value":"{value}"}}"#)
+    }));
+    let write = save_operations(&mut cluster, device, &lines).unwrap();
+    let WriteState::Saved(id) = *cluster.get_write_state(write) else {
+        panic!("{write:?} is not saved");
+    };
+    let mut entry_count = 0;
+    for _ in 0..600 {
+        run_seconds(&mut cluster, 1).unwrap();
+        entry_count = cluster.chain().get_log_length(&id.log) - id.index;
+        if entry_count > 0 {
+            break;
+        }
+    }
+    assert_ne!(entry_count, 0, "no line is confirmed");
+    assert_eq!(entry_count, 10_000, "a checkpoint ends inside the request");
+}

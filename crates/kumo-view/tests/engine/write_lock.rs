@@ -39,8 +39,6 @@ struct Backlog {
     write_interval: usize,
     /// Whether the local writes depend on an entry that the node lacks.
     has_staged_writes: bool,
-    /// Whether a view may end inside a request that is longer than `STEP_ENTRY_COUNT`.
-    allows_partial_requests: bool,
 }
 
 const SMALL_ENTRIES: Backlog = Backlog {
@@ -50,7 +48,6 @@ const SMALL_ENTRIES: Backlog = Backlog {
     request_length: None,
     write_interval: STEP_ENTRY_COUNT,
     has_staged_writes: false,
-    allows_partial_requests: true,
 };
 
 struct MergeState {
@@ -192,13 +189,10 @@ fn check_writes_during_merge(timestamp_ms: i64, backlog: Backlog) {
             - state.lock().unwrap().write_count
             - usize::from(backlog.has_staged_writes)
     };
-    let indivisible_length = match backlog.request_length {
-        Some(length) if length > STEP_ENTRY_COUNT && backlog.allows_partial_requests => RUN_LENGTH,
-        length => length.unwrap_or(1),
-    };
+    let indivisible_length = backlog.request_length.unwrap_or(1);
     while count_merged_entries() < backlog.entry_count {
         let offset = count_merged_entries() % indivisible_length;
-        assert_eq!(offset, 0, "a view ends inside a request or run");
+        assert_eq!(offset, 0, "a view ends inside a request");
         if let Step::Idle { deadline } = worker.step(now) {
             now = deadline.unwrap();
         }
@@ -252,22 +246,11 @@ fn a_write_with_a_slow_clock_does_not_wait_for_a_merge_of_few_large_entries() {
 }
 
 #[test]
-fn a_request_that_is_much_larger_than_a_part_is_divided() {
+fn a_read_during_a_merge_sees_no_part_of_a_long_request() {
     let backlog = Backlog {
-        request_length: Some(MERGED_ENTRY_COUNT),
-        write_interval: 2 * STEP_ENTRY_COUNT,
-        ..SMALL_ENTRIES
-    };
-    check_writes_during_merge(-HOUR_MS, backlog);
-}
-
-#[test]
-#[should_panic(expected = "a view ends inside a request")]
-fn known_issue_a_read_during_a_merge_sees_a_part_of_a_long_request() {
-    let backlog = Backlog {
-        request_length: Some(MERGED_ENTRY_COUNT),
-        write_interval: 2 * STEP_ENTRY_COUNT,
-        allows_partial_requests: false,
+        request_length: Some(3 * STEP_ENTRY_COUNT),
+        // A write waits for up to two requests.
+        write_interval: 3 * STEP_ENTRY_COUNT,
         ..SMALL_ENTRIES
     };
     check_writes_during_merge(-HOUR_MS, backlog);
