@@ -37,7 +37,10 @@ pub use membership_entry::{MembershipEntry, decode_changes, iter_effective_chang
 pub use parameters::{DEFAULT_PERIOD_LENGTH, FIRST_PROTOCOL_VERSION, PROTOCOL_VERSION, Parameters};
 pub use period::{PeriodHistory, Periods};
 pub use range_waiver::{MAX_KEPT_RANGES, RangeWaiver};
-pub use retirement::{KnownLogs, LogScan, MAX_BIRTH_COUNT, get_birth_count, set_birth_count};
+pub use retirement::{
+    KnownLogs, LogScan, MAX_BIRTH_COUNT, get_birth_count, has_zero_birth_mark, set_birth_count,
+    set_zero_birth_mark,
+};
 pub use role::{Role, Roles};
 pub use snapshot::{
     CertifiedSnapshot, EpochProof, Manifest, ManifestSignature, SnapshotError, verify_epoch_proofs,

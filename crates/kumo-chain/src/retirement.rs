@@ -65,6 +65,19 @@ pub fn set_birth_count(mut nonce: [u8; 16], checkpoint_count: u64) -> [u8; 16] {
     nonce
 }
 
+/// Returns `nonce` with an explicit birth count of 0. See [`has_zero_birth_mark`].
+pub fn set_zero_birth_mark(mut nonce: [u8; 16]) -> [u8; 16] {
+    nonce[..BIRTH_PREFIX.len()].copy_from_slice(BIRTH_PREFIX);
+    nonce[BIRTH_PREFIX.len()..][..BIRTH_BYTES].fill(0);
+    nonce
+}
+
+/// Whether the nonce of a log states a birth count of 0 explicitly. The random nonce of a release before 0.3.0 does so
+/// with a probability of 2^-56.
+pub fn has_zero_birth_mark(header: &LogHeader) -> bool {
+    header.nonce == set_zero_birth_mark(header.nonce)
+}
+
 impl LogState {
     /// Whether the log was born and last changed before `checkpoint_count`.
     pub fn is_older_than(&self, checkpoint_count: u64) -> bool {

@@ -4,7 +4,7 @@ mod destroyed_writes;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kumo_chain::{MAX_BIRTH_COUNT, Role, get_birth_count, set_birth_count};
+use kumo_chain::{MAX_BIRTH_COUNT, Role, get_birth_count, set_birth_count, set_zero_birth_mark};
 use kumo_log::{
     Entries, EntriesBuilder, EntryFields, EntryId, Hash, Head, LogId, LogWriter, MAX_ENTRY_BYTES,
     MAX_HEADS, Payload, Slice, batch::Batch,
@@ -326,13 +326,25 @@ impl LocalWriter {
             false => 0,
         };
         // A clone of this process draws the same nonces, so a new incarnation may be in use too.
-        while !self.is_appendable(storage, own_log)
-            || get_birth_count(&self.writers[own_log as usize].header()) < min_birth_count
-        {
-            self.writers[own_log as usize] =
-                open_log(env, min_birth_count.max(storage.chain().next_birth_count()));
+        loop {
+            let writer = &self.writers[own_log as usize];
+            let header = writer.header();
+            // No entry and no issued key names such a log yet.
+            let is_unused = writer.head().length == 0 && self.next_sequence == 0;
+            self.writers[own_log as usize] = if !self.is_appendable(storage, own_log)
+                || get_birth_count(&header) < min_birth_count
+            {
+                open_log(env, min_birth_count.max(storage.chain().next_birth_count()))
+            } else if own_log == OwnLog::Operations
+                && is_unused
+                && untagged::needs_tagged_mark(storage.chain(), &header)
+            {
+                let nonce = set_zero_birth_mark(header.nonce);
+                LogWriter::new(env.keypair().clone(), env.database(), nonce)
+            } else {
+                return &self.writers[own_log as usize];
+            };
         }
-        &self.writers[own_log as usize]
     }
 
     fn is_appendable(&self, storage: &ChainStorage, own_log: OwnLog) -> bool {

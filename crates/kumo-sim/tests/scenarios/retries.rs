@@ -343,7 +343,17 @@ fn a_wiped_device_without_the_entries_of_an_earlier_release_refuses_what_may_rep
         precheck: true,
         idempotency,
     };
-    cluster.run_command(DEVICE, build_put(None))?.unwrap();
+    // An earlier release puts no mark in the nonce of its log.
+    let (keypair, database) = (
+        cluster.get_keypair(DEVICE).clone(),
+        *cluster.chain().database(),
+    );
+    let batch = sign_operation(
+        &mut kumo_log::LogWriter::new(keypair, database, [1; 16]),
+        &[],
+        &kumo_ledger::parse_operation(br#"{"type":"kv.put","key":"old","value":1}"#).unwrap(),
+    );
+    assert_eq!(cluster.import_batch(DEVICE, &batch)?, Ok(()));
     let changes = vec![kumo_chain::Change::SetRulesVersion(5)];
     let request = Request::ChangeMembership(changes, Default::default());
     cluster.run_command(0, request)?.unwrap();
@@ -386,8 +396,7 @@ fn a_wiped_device_refuses_another_body_under_an_old_key() {
 }
 
 #[test]
-#[should_panic(expected = "the damaged device refuses a new write")]
-fn known_issue_a_damaged_device_refuses_a_new_write_after_an_upgrade() {
+fn a_damaged_device_accepts_a_new_write_after_an_upgrade() {
     let cluster = &mut start_cluster_with(ClusterConfig {
         rules_version: Some(2),
         parameters: kumo_chain::Parameters::FIRST,

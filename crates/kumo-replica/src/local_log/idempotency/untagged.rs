@@ -3,8 +3,8 @@
 //! A disk that did not write such an entry cannot tell its retry from an equal, new write, so it refuses both. To find
 //! those entries, it records which of its member's logs it has written or scanned.
 
-use kumo_chain::ChainState;
-use kumo_log::{Head, LogId, PublicKey, codec};
+use kumo_chain::{ChainState, get_birth_count, has_zero_birth_mark};
+use kumo_log::{Head, LogHeader, LogId, PublicKey, codec};
 use kumo_order::TailSnapshot;
 use kumo_store::{RecordChange, Storage};
 use kumo_view::tag_scan::TAGGED_PROTOCOL_VERSION;
@@ -20,6 +20,12 @@ pub(super) fn has_untagged_keys(chain: &ChainState) -> bool {
     let membership = chain.membership();
     membership.find_protocol_start(TAGGED_PROTOCOL_VERSION) != Some(0)
         && chain.get_periods_at(chain.checkpoint_count()).index() <= LAST_PERIOD_INDEX
+}
+
+/// Whether the new log with `header` needs a [mark](has_zero_birth_mark) in its nonce. That shows to a node which has
+/// lost every record that the log has no untagged entry.
+pub(crate) fn needs_tagged_mark(chain: &ChainState, header: &LogHeader) -> bool {
+    has_untagged_keys(chain) && get_birth_count(header) == 0 && !has_zero_birth_mark(header)
 }
 
 /// The number of entries of `log` that this disk has written or scanned.
@@ -49,6 +55,9 @@ pub(super) fn list_unknown_ends(
             length: range.indexes.end,
         })
         .filter(|end| get_known_length(storage, end.log) < end.length)
+        .filter(|end| {
+            !(tail.find_header(&end.log)).is_some_and(|header| has_zero_birth_mark(&header))
+        })
         .collect()
 }
 
