@@ -1,9 +1,13 @@
 # K57: A node that must replay a damaged checkpoint has no view (D36)
 
 - **Found by:** A model, by reading the records of release 0.3.0.
-- **State:** Open. No fix was attempted for its writes.
+- **State:** Fixed for a device that was a writer before the damaged checkpoint. Open for a hub, a former hub, and a device whose enrolment the gap includes.
+- **Cause:** The view could not replay past the gap, and a write needs a view.
 - **The two executions:** The lost checkpoint has an issue of 5 in one execution, and of 7 in the other. The remaining data is equal, so no view is right in both.
-- **What was considered:** Such a node could accept writes without a view. Each entry records counters of the rows that its writer saw, and the ledger reads their absence as a stale or an earlier write, so that needs a new form of operation.
-- **Test:** `known_issue_an_offline_device_that_must_replay_a_lost_checkpoint_has_no_view`, `known_issue_an_only_hub_that_must_replay_a_lost_checkpoint_has_no_view`
-- **A shorter chain, on paper:** The start could set aside the segments from the damaged checkpoint on, as it does after a damaged header. The view would then omit confirmed
-  issues that the device has shown, and it would issue those goods again. In both tests the damaged segment also has the node's enrolment or first writes. No code was written.
+- **Fix:** After 30 s without a view and without a peer that is past the gap, a device renames the later segments to `.damaged`, and restarts with the checkpoints before the gap.
+  That is the existing state after a damaged header: the status names the loss, and the device gives no guarantee and spends no protected stock until it has caught up. Its own unconfirmed writes stay saved.
+- **Cost:** The device shows old figures, as a restored one does, and downloads the later checkpoints again. Until then its view also omits its unconfirmed writes that follow those in their log.
+- **Failed attempt for an only hub:** The same code, without the exception for hubs. The hub saved a write, but served no reads, and its chain fell from 17 checkpoints to 0. No other node need have
+  those, whereas a backup of the gap alone restores a hub that has kept them.
+- **Wrong guess:** The view does not stop at the gap. It applies checkpoints in batches, so it can stop at any count before it.
+- **Tests:** `fault_tests/disks/damaged_checkpoint_stops_offline_writes.py`, `an_offline_device_that_must_replay_a_lost_checkpoint_writes_on_the_earlier_ones`, `known_issue_an_only_hub_that_must_replay_a_lost_checkpoint_has_no_view`

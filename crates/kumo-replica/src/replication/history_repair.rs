@@ -15,7 +15,7 @@ use kumo_sync::{
     replication::{Access, CheckpointItem, Message, Peer, Peers},
     topology::LinkId,
 };
-use kumo_view::ViewHandle;
+use kumo_view::{ViewHandle, ViewKind};
 
 use self::gap_query::{GapMessage, HistoryGapQuery, StoredRange, build_answer};
 use crate::{
@@ -28,6 +28,9 @@ use crate::{
 
 /// Which history this node must store, given its snapshots.
 pub(crate) trait RequiredHistory {
+    /// The checkpoint count of the intact snapshot, or 0.
+    fn get_snapshot_count(&self) -> u64;
+
     /// Whether an admin has recently asked to make this node a confirmer.
     fn is_candidate(&self, env: &Environment) -> bool;
 
@@ -53,6 +56,8 @@ const REPLY_TIMEOUT: Backoff = Backoff::constant(Duration::from_secs(20));
 const REQUEST_INTERVAL: Duration = Duration::from_millis(100);
 /// How long a confirmer may block a majority with a damaged checkpoint before it gives that up.
 const BLOCKING_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long a device without a view waits for a peer that has its missing checkpoints, before it gives up the later ones.
+const VIEW_SOURCE_TIMEOUT: Duration = Duration::from_secs(30);
 /// The pack bytes from which one scrub step reads no further checkpoint.
 const SCRUB_STEP_BYTES: usize = 256 << 10;
 const SCRUB_STEP_CHECKPOINTS: usize = 64;
@@ -63,6 +68,8 @@ pub(crate) struct HistoryRepair {
     unverified_indexes: Range<u64>,
     /// Since when a majority has lacked a checkpoint that is damaged here.
     blocking_since: Option<Duration>,
+    /// Since when this device has had no view, and no peer that has the checkpoints which it must replay.
+    no_source_since: Option<Duration>,
     request: RequestTracker,
     /// The requests since the last useful reply, apart from the next one to its source.
     attempt_count: usize,
@@ -205,6 +212,7 @@ impl HistoryRepair {
             self.check_at = context.env.now() + CHECK_INTERVAL;
         }
         self.blocking_since = self.abandon_blocking_checkpoint(role, context, view, required);
+        self.no_source_since = self.abandon_unusable_checkpoints(context, view, required);
         context.env.wake_at(
             self.request
                 .get_deadline(&context.peers, REPLY_TIMEOUT)
@@ -284,6 +292,46 @@ impl HistoryRepair {
         };
         if context.env.now() >= since + BLOCKING_TIMEOUT && is_damaged() {
             let error = context.storage.abandon_history(index);
+            tracing::error!("{error}");
+        }
+        Some(since)
+    }
+
+    /// A device must write offline. If a gap keeps it from replaying its history, it restarts with the checkpoints before
+    /// that gap, as after a damaged header. A confirmer may have the only copy of the later ones, and keeps them.
+    /// Returns since when that has been the case.
+    fn abandon_unusable_checkpoints(
+        &self,
+        context: &mut Context,
+        view: &ViewHandle,
+        required: &dyn RequiredHistory,
+    ) -> Option<Duration> {
+        let missing = required.find_missing_history(&context.storage, view, &context.env)?;
+        let (membership, key) = (context.storage.chain().membership(), context.env.key());
+        let status = view.get_status();
+        let has_source = (context.peers.iter())
+            .any(|(_, peer)| !peer.is_silent && peer.checkpoint_count() > missing.start);
+        if has_source
+            || view.read_published(ViewKind::Latest).is_some()
+            || !(status.needs_snapshot || status.last_error.is_some())
+            || status
+                .applied_checkpoint_count
+                .max(required.get_snapshot_count())
+                > missing.start
+            || needs_all_history(&context.storage, required, &context.env)
+            || membership.has_ever_had_role(&key, Role::Confirmer)
+            || ![
+                membership.get_roles_at(&key, missing.start),
+                membership.get_roles(&key),
+            ]
+            .iter()
+            .all(|roles| roles.contains(Role::Writer))
+        {
+            return None;
+        }
+        let since = self.no_source_since.unwrap_or(context.env.now());
+        if context.env.now() >= since + VIEW_SOURCE_TIMEOUT {
+            let error = context.storage.abandon_history(missing.start);
             tracing::error!("{error}");
         }
         Some(since)

@@ -377,6 +377,10 @@ impl Catalog {
 }
 
 impl RequiredHistory for Catalog {
+    fn get_snapshot_count(&self) -> u64 {
+        self.get_intact_count()
+    }
+
     fn is_candidate(&self, env: &Environment) -> bool {
         env.now() < self.candidacy_end
     }

@@ -287,10 +287,45 @@ fn an_offline_device_rebuilds_its_view_from_its_history_or_its_snapshot() -> Tes
     check_offline_rebuild(2 * crate::snapshots::INTERVAL, Some(FIRST_SEGMENT_PREFIX))
 }
 
+/// Deletes the history segments that start in `deleted_starts` and the view store of an offline device. It must save a
+/// write on the checkpoints before them, and catch up later.
+fn check_write_before_gap(deleted_starts: std::ops::Range<u64>) -> TestResult {
+    let mut config = ClusterConfig::new(3, 1);
+    config.storage.history_segment_checkpoints = 4;
+    let (mut cluster, device) = (start_cluster_with(config)?, 3);
+    for _ in 0..14 {
+        confirm_write(&mut cluster, device)?;
+    }
+    run_seconds(&mut cluster, 10)?;
+    force_wal_compaction(&mut cluster, device)?;
+    cluster.isolate_nodes(&[device]);
+    let earlier_write = save_operations(&mut cluster, device, &[PUT])?;
+    cluster.stop_node(device, false);
+    for index in deleted_starts {
+        cluster.delete_file(device, &format!("history/{index:016x}-"));
+    }
+    cluster.corrupt_view(device);
+    cluster.start_node(device)?;
+    run_seconds(&mut cluster, 60)?;
+    // The simulator does not restart a node whose storage has stopped.
+    cluster.start_node(device)?;
+    run_seconds(&mut cluster, 60)?;
+    assert!(
+        cluster.get_view(device).is_some(),
+        "the offline device has no view"
+    );
+    assert!(read_view(&cluster, device).may_lack_own_writes());
+    let write = save_operations(&mut cluster, device, &[PUT])?;
+    cluster.heal_network();
+    wait_until_confirmed(&mut cluster, earlier_write)?;
+    wait_until_confirmed(&mut cluster, write)?;
+    finish_scenario(&mut cluster)
+}
+
 #[test]
-#[should_panic(expected = "the offline device has no view")]
-fn known_issue_an_offline_device_that_must_replay_a_lost_checkpoint_has_no_view() {
-    check_offline_rebuild(12, Some(FIRST_SEGMENT_PREFIX)).unwrap();
+fn an_offline_device_that_must_replay_a_lost_checkpoint_writes_on_the_earlier_ones() -> TestResult {
+    check_write_before_gap(2..8)?;
+    check_write_before_gap(0..1)
 }
 
 #[test]
