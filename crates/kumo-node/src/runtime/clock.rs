@@ -78,6 +78,8 @@ impl Clock {
         state.offset_ms = offset_ms;
         state.stored.tracker.suspend_correction();
         drop(state);
+        // The file's lower bound would correct a process that restarts with the same offset.
+        self.save_file();
         self.changed.notify_one();
     }
 
@@ -187,5 +189,34 @@ impl Node {
     /// Returns the clock that stamps new entries, and the sample that verifies it.
     pub fn read_clock_state(&self) -> ClockState {
         self.shared().clock.read_state()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kumo_clock::ClockSample;
+
+    use super::*;
+
+    #[test]
+    fn an_offset_is_not_corrected_after_an_immediate_restart() {
+        let (directory, offset_ms) = (tempfile::tempdir().unwrap(), -86_400_000);
+        let clock = Clock::open(directory.path(), 0);
+        let reading = clock.read_state().reading;
+        let sample = ClockSample {
+            local_ms: reading.time_ms,
+            hub: reading,
+            error_ms: 1,
+        };
+        clock.with_tracker(|tracker| tracker.record_sample(reading.clock, sample));
+        clock.save_file();
+        let read_correction_ms = || {
+            Clock::open(directory.path(), offset_ms)
+                .read_state()
+                .correction_ms
+        };
+        assert!(read_correction_ms() > 0);
+        clock.set_offset_ms(offset_ms);
+        assert_eq!(read_correction_ms(), 0);
     }
 }
