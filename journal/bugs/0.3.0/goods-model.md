@@ -41,5 +41,10 @@ each group's preview with its correction. [week4](week4.md) has the flag rates.
 
 - **Seed 3,005,008,649 is undecidable, and flagged.** A device saw an offer of 1, missed its return and the next dispatch of 2, and accepted 1. That is the short second trip, or
   a contradicting report of the first while the second is on the road. The row has `repeated_receipt`, which the model now requires. See [week5](week5.md).
+- **The goal of 200,000 histories on the final code is missed.** About 203,000 ran during these fixes, and 74,500 of them after the last.
+  The model of variances passed 20,000 with a restarted leader, before the last two changes of the reconciler.
+- **Open; not tried.** Three of those 74,500 fail, and the model has no excuse for them: 3,016,053,421, 3,016,070,396 and 3,016,072,414. With two trips open, a short early acceptance
+  uses up the other trip's offer, so it books no loss and leaves no record. Its missing goods stay in transit, with no flag. A record for each early acceptance would let the second dispatch flag it.
+  `known_issue_a_short_early_acceptance_that_equals_another_open_trip_leaves_its_loss_in_transit` shows it.
 - **Open.** A new leader misses a recount that is more than 4,096 entries old.
 - **Not generated.** Merged chains.

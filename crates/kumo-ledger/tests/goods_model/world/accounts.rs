@@ -266,6 +266,13 @@ fn an_omitted_delivery_flags_the_source_of_a_false_return() {
 }
 
 #[test]
+#[should_panic(expected = "transit:")]
+fn known_issue_a_short_early_acceptance_that_equals_another_open_trip_leaves_its_loss_in_transit() {
+    let mut world = World::new(3_016_053_421, None);
+    world.run_history(&Default::default()).unwrap();
+}
+
+#[test]
 fn each_check_fails_under_rules_5() {
     let mut missing_prefixes = vec!["transit:", "losses:", "sound history:", "Merged:"];
     for seed in FIRST_DELIVERY_SEED..FIRST_DELIVERY_SEED + 5_000 {
