@@ -10,3 +10,5 @@ A model tester found it on 2dee6307.
   unless the period starts after the removal. `a_report_names_a_writer_that_was_offline_at_its_removal` failed first.
 - **Cost and limits.** One small record per removal. Such a writer stays named after it has uploaded its work. Open: a moved member that never
   reported this site is not named, nor is one whose removal precedes the node's upgrade or its data.
+  A hub that is upgraded from 0.3.0 does name such a writer, from its record of contacts. One from 0.1.0 has none, which
+  `report_omits_writer_removed_before_upgrade.py` shows as an expected failure.

@@ -3,6 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use jiff::Timestamp;
 use kumo_documents::spreadsheet::FileOptions;
 use kumo_documents::waybill::{DispatchDraft, ReceiptDraft, Waybill};
 use reqwest::Method;
@@ -33,6 +34,9 @@ pub enum WaybillCommand {
         /// The goods have left, so no merge rejects the dispatch.
         #[arg(long)]
         completed: bool,
+        /// When the goods left, in RFC 3339, so that a later count is not changed [default: now].
+        #[arg(long, value_name = "TIME")]
+        occurred_at: Option<Timestamp>,
         #[command(flatten)]
         file_options: FileOptions,
         #[command(flatten)]
@@ -56,6 +60,9 @@ pub enum WaybillCommand {
         /// The site that got the goods [default: the waybill's destination].
         #[arg(long)]
         site: Option<String>,
+        /// When the goods arrived, in RFC 3339, so that a later count is not changed [default: now].
+        #[arg(long, value_name = "TIME")]
+        occurred_at: Option<Timestamp>,
         /// Print the operation, and save nothing.
         #[arg(long)]
         dry_run: bool,
@@ -92,6 +99,7 @@ pub async fn run_waybill_command(
             waybill,
             shipment,
             completed,
+            occurred_at,
             file_options,
             options,
         } => {
@@ -104,6 +112,7 @@ pub async fn run_waybill_command(
             if let Some(waybill) = waybill {
                 operation["waybill"] = waybill.into();
             }
+            set_occurred_at(&mut operation, occurred_at);
             options.write_operation(client, operation, is_json).await
         }
         WaybillCommand::Print { shipment } => {
@@ -118,6 +127,7 @@ pub async fn run_waybill_command(
             arrived,
             partial,
             site,
+            occurred_at,
             dry_run,
             options,
         } => {
@@ -134,9 +144,11 @@ pub async fn run_waybill_command(
                     draft.missing_code_numbers
                 )
             })?;
+            set_occurred_at(&mut operation, occurred_at);
             let is_same_receipt = |saved: &Value| {
                 saved["type"] == operation["type"]
                     && saved["shipment"] == operation["shipment"]
+                    && saved["occurred_at"] == operation["occurred_at"]
                     && (arrived.iter())
                         .all(|(goods, quantity)| has_arrival(saved, goods, *quantity))
             };
@@ -178,6 +190,12 @@ pub async fn run_waybill_command(
                 json!({"type": "shipment.join", "shipment": shipment, "receipt": receipt});
             options.write_operation(client, operation, is_json).await
         }
+    }
+}
+
+fn set_occurred_at(operation: &mut Value, time: Option<Timestamp>) {
+    if let Some(time) = time {
+        operation["occurred_at"] = format!("{time:.0}").into();
     }
 }
 

@@ -109,3 +109,30 @@ fn a_takeover_without_confirmation_does_not_migrate_the_directory() {
     node.assert_command_fails(&arguments, b"", "nothing was changed");
     assert_eq!(read_identity(&node)["version"], 1);
 }
+
+#[test]
+fn an_upgraded_device_of_release_0_2_0_delivers_the_backlog_of_another_once() {
+    let get_path = |name| get_fixture_path("../carried-backlog").join(name);
+    let mut hub = copy_fixture(&get_path("hub"));
+    hub.start(&[]);
+    hub.wait_until_ready();
+    hub.run_json(&["confirmer", "trust-disk", "--accept-data-loss"]);
+    let wait_for_quantity = |node: &TestNode, quantity: u64| {
+        wait_until("each write is confirmed once", || {
+            node.get("/v1/stock?view=confirmed").body["items"][0]["quantity"] == json!(quantity)
+        });
+    };
+    let [mut carrier, mut tablet] = ["carrier", "tablet"].map(|name| copy_fixture(&get_path(name)));
+    carrier.start(&["--peer", &hub.listen_address]);
+    wait_for_quantity(&hub, 11);
+    hub.run_json(&[
+        "bundle",
+        "import",
+        get_path("tablet.bundle").to_str().unwrap(),
+    ]);
+    wait_for_quantity(&hub, 111);
+    tablet.start(&["--peer", &hub.listen_address]);
+    for node in [&carrier, &tablet, &hub] {
+        wait_for_quantity(node, 111);
+    }
+}

@@ -39,10 +39,10 @@ export function describeMessage(message) {
   return localizeTimes(message)
     .replace("nothing was saved: ", "")
     .replace(/; [^;]*`precheck=false`[^;]*/, "")
-    .replace(/, or set `(additional|override_escrow)`[^;]*/, "")
-    .replace(/ (with|for) `(stock\.count|(item|site|lot)\.set|member\.set_sites)`(, which ensures a share)?/, "")
+    .replace(/, or set `(additional|override_escrow)`[^;]*/g, "")
+    .replace(/ (with|for) `(stock\.count|(item|site|lot)\.set|member\.set_sites)`(, which ensures a share)?/g, "")
     .replace("give `occurred_at`", "give the time")
-    .replace(/`stock\.adjust` disposes of it/, "dispose of it on the Lots page")
+    .replace(/`stock\.adjust` disposes of it/g, "dispose of it on the Lots page")
     .replace(/\[("(?:[^"\\]|\\.)*"(, )?)+\]/g, describeList)
     .replace(/`([^`]*)`/g, "“$1”");
 }
@@ -51,7 +51,7 @@ export function describeMessage(message) {
 export function describeReason(reason, operation = {}, message = reason) {
   const fallback = describeMessage(message);
   const { type } = operation;
-  if (reason === "lot_expired") return fallback;
+  if (reason === "lot_expired" || message.includes("; also refused: ")) return fallback;
   if (/the code .*(; compare it with the waybill|has probably been received)/.test(fallback)) return fallback;
   // Only the node's message names the line.
   if (

@@ -19,6 +19,9 @@ pub(super) const REVISION_FILE_NAME: &str = "posting-index-revision-2";
 pub(super) const EXTENSION: &str = ".v1";
 /// A merge can delete a file between the listing and the attempt to open it.
 const MAX_LISTING_COUNT: usize = 3;
+/// Operations of more bytes get a run, however few they are. Each line repeats its note, so their postings can be hundreds of
+/// times as large, and a reader would have those in memory.
+const MAX_UNSTORED_BYTES: usize = 256 << 10;
 
 /// Adds one run to the index in `data_directory`, or merges some. `history` must be confirmed. Returns false if there
 /// was nothing to do. Only one thread may call this for a directory.
@@ -65,13 +68,18 @@ pub(super) fn extend_selected_index(
             .map(|positions| positions.end - positions.start),
     );
     let has_batch = |indexed_length| history.length() >= indexed_length + lengths.min_stored;
-    if !has_batch(entry_counts.iter().sum::<u64>())
+    let (indexed_length, has_all_keys) = (
+        entry_counts.iter().sum::<u64>(),
+        keys == encode_key_range(&[]),
+    );
+    if !has_batch(indexed_length)
         && lengths.find_merge_start(&entry_counts).is_none()
+        && !(has_all_keys && count_operation_bytes(history, indexed_length)? > MAX_UNSTORED_BYTES)
     {
         return Ok(false);
     }
     // A power loss must not cost a hub days of replay. A device may lack the history to build any run again.
-    let min_synced_count = match keys == encode_key_range(&[]) {
+    let min_synced_count = match has_all_keys {
         true => RunLengths::default().sealed,
         false => 0,
     };
@@ -93,6 +101,18 @@ pub(super) fn extend_selected_index(
         },
     )
     .map(|()| true)
+}
+
+/// Returns the size of the operations from position `start` on.
+fn count_operation_bytes(history: &dyn OrderedHistory, start: u64) -> Result<usize, ViewError> {
+    let mut byte_count = 0;
+    if start < history.length() {
+        history.visit_entries(start..history.length(), &mut |entry| {
+            byte_count += entry.operation.len();
+            Ok(())
+        })?;
+    }
+    Ok(byte_count)
 }
 
 /// Stores the run of `write_run`, and deletes those that it replaces. It is synced if it has `min_synced_count` entries.

@@ -63,6 +63,7 @@ impl Preparer<'_> {
         observed.is_guaranteed = observed.client_instance.is_none();
         for line in movement.lines.iter() {
             let key = line.get_key(site);
+            self.executor.set_checked_outflow(movement, Some(key));
             let lot = self.executor.find_lot(key);
             if let Some(expires_on) = lot
                 .expires_on
@@ -97,6 +98,7 @@ impl Preparer<'_> {
                     <= self.find_confirmed_quantity(movement.reservation, key)?;
             }
         }
+        self.executor.set_checked_outflow(movement, None);
         Ok(())
     }
 

@@ -71,6 +71,9 @@ pub struct StockEffect {
     pub is_remainder: bool,
 }
 
+/// A refusal describes this many lines, and counts the others.
+const MAX_DESCRIBED_LINE_COUNT: usize = 20;
+
 type ReceiptLookup<'a> = dyn Fn(kumo_log::EntryId, usize, &Operation<'_>) -> bool + 'a;
 
 /// Executes the operations of one entry.
@@ -104,6 +107,10 @@ pub struct Executor<'a> {
     /// The index of the operation that gave `reason`.
     failed_index: usize,
     message: String,
+    /// While the precheck checks an outflow of a completed movement, the key of its row. Otherwise it is empty.
+    checked_outflow: Vec<u8>,
+    /// The `operation_index` and `checked_outflow` of each refusal, if the first is that of such an outflow.
+    refused_lines: std::collections::BTreeSet<(usize, Vec<u8>)>,
 }
 
 impl<'a> Executor<'a> {
@@ -141,6 +148,8 @@ impl<'a> Executor<'a> {
             reason: None,
             failed_index: 0,
             message: String::new(),
+            checked_outflow: Vec::new(),
+            refused_lines: Default::default(),
         }
     }
 
@@ -337,6 +346,35 @@ impl<'a> Executor<'a> {
             (self.reason, self.failed_index) = (Some(reason), self.operation_index);
             if self.mode == Mode::Precheck {
                 self.message = describe();
+                if !self.checked_outflow.is_empty() {
+                    self.record_refused_line();
+                }
+            }
+        } else if !self.refused_lines.is_empty()
+            && self.record_refused_line()
+            && self.refused_lines.len() <= MAX_DESCRIBED_LINE_COUNT
+        {
+            // A client may save a completed movement without the precheck, which then checks none of its lines.
+            self.message = format!("{}; also refused: {}", self.message, describe());
+        }
+    }
+
+    /// Returns whether this is the first refusal of the current line.
+    fn record_refused_line(&mut self) -> bool {
+        (self.refused_lines).insert((self.operation_index, self.checked_outflow.clone()))
+    }
+
+    /// Attributes the precheck's next refusals to the outflow of `movement` from `key`, or with `None` to no line.
+    #[inline(always)]
+    pub(crate) fn set_checked_outflow(
+        &mut self,
+        movement: &crate::operation::Movement<'_>,
+        key: Option<crate::rows::StockKey<'_>>,
+    ) {
+        if matches!(self.mode, Mode::Precheck) && movement.options.is_completed {
+            self.checked_outflow.clear();
+            if let Some(key) = key {
+                crate::rows::Table::Stock.write_key(&mut self.checked_outflow, &key.names());
             }
         }
     }
@@ -357,7 +395,14 @@ impl<'a> Executor<'a> {
     pub(crate) fn into_refusal(self) -> Option<kumo_view::Refusal> {
         Some(kumo_view::Refusal {
             reason: self.reason?,
-            message: self.message,
+            message: match self
+                .refused_lines
+                .len()
+                .saturating_sub(MAX_DESCRIBED_LINE_COUNT)
+            {
+                0 => self.message,
+                count => format!("{}; and {count} more lines", self.message),
+            },
         })
     }
 

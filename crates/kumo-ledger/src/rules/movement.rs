@@ -116,7 +116,9 @@ impl Executor<'_> {
             row.has_rejected_inflow |= posting.delta > 0;
         } else {
             if posting.nominal_delta < 0 {
+                self.set_checked_outflow(movement, Some(posting.key));
                 self.withdraw_stock(posting, movement, operation, &mut row);
+                self.set_checked_outflow(movement, None);
             }
             row.balance = self.add_quantity(row.balance, posting.delta);
             row.last_count

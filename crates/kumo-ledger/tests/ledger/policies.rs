@@ -221,12 +221,53 @@ fn a_new_name_that_mixes_alphabets_and_looks_like_another_is_refused() {
 }
 
 #[test]
-#[should_panic(expected = "the precheck passed")]
-fn known_issue_a_name_in_one_alphabet_can_look_like_a_name_in_another() {
-    let mut view = View::new();
+fn a_new_name_that_looks_like_one_in_another_alphabet_is_refused() {
     let receive = |item| build_stock("receive", json!({"item": item, "quantity": 1}));
-    view.write("ana", receive("cap"));
-    view.assert_refused("ana", receive("\u{441}\u{430}\u{440}"), "unknown_item");
+    for [first, second] in [
+        ["cap", "\u{441}\u{430}\u{440}"],
+        ["cap 10 mg", "\u{441}\u{430}\u{440} 10 mg"],
+        ["AB-1", "\u{391}\u{392}-1"],
+    ] {
+        for (known_name, new_name) in [(first, second), (second, first)] {
+            let mut view = View::new();
+            view.write("ana", receive(known_name));
+            let message = view.assert_refused("ana", receive(new_name), "unknown_item");
+            assert!(message.contains(known_name), "{message}");
+            view.has_precheck = false;
+            view.write("ana", receive(new_name));
+            view.has_precheck = true;
+            view.write("ana", receive(new_name));
+        }
+    }
+}
+
+#[test]
+fn the_refusal_of_a_completed_movement_names_each_refused_line() {
+    let mut view = View::new().with_stock(10);
+    for item in ["oil", "salt", "soap"] {
+        view.write(
+            "ana",
+            build_stock("receive", json!({"item": item, "quantity": 10})),
+        );
+    }
+    view.write(
+        "admin",
+        json!({"type": "lot.hold", "hold": "recall", "item": "salt"}),
+    );
+    let lines = [("rice", 11), ("oil", 1), ("salt", 11), ("soap", 12)]
+        .map(|(item, quantity)| json!({"item": item, "quantity": quantity}));
+    let issues = lines.clone().map(|mut line| {
+        line["completed"] = true.into();
+        build_stock("issue", line)
+    });
+    for operation in [
+        json!({"type": "shipment.dispatch", "shipment": "S", "from": "north", "to": "camp", "lines": lines, "completed": true}),
+        json!({"type": "batch", "operations": issues}),
+    ] {
+        let message = view.assert_refused("ana", operation, "insufficient_stock");
+        let counts = ["rice", "oil", "salt", "soap"].map(|item| message.matches(item).count());
+        assert_eq!(counts, [1, 0, 1, 1], "{message}");
+    }
 }
 
 #[test]

@@ -387,3 +387,42 @@ fn card_has_an_amendment_that_follows_its_correction_in_one_batch() {
     assert_eq!(list_fields(&card, "change"), json!([100, -70, -40, 36]));
     assert_eq!(card[3]["amends"], id);
 }
+
+#[test]
+fn a_waybill_that_is_entered_after_a_count_with_its_time_counts_once() {
+    let hub = TestNode::start_founder();
+    let count = |site, counted| json!({"type": "stock.count", "site": site, "item": "rice", "counted": counted});
+    hub.write_confirmed(&[build_receive("depot", "rice", 100)]);
+    hub.write_confirmed(&[count("depot", 70), count("camp", 30)]);
+    let [time, other_time] = [1, 2].map(|hours| {
+        let time = jiff::Timestamp::now() - jiff::SignedDuration::from_hours(hours);
+        format!("--occurred-at={time}")
+    });
+    let send = [
+        "waybill",
+        "send",
+        "-",
+        "--site=depot",
+        "--to=camp",
+        "--shipment=S",
+        "--completed",
+        &time,
+    ];
+    hub.run_text(&send, b"item,quantity\nrice,30\n");
+    let code = get_waybill_codes(&hub);
+    let [first, other] = [&time, &other_time].map(|time| {
+        [
+            "waybill",
+            "receive",
+            &code,
+            "--idempotency-key=receipt",
+            time,
+        ]
+    });
+    assert_eq!(hub.run_json(&first)["id"], hub.run_json(&first)["id"]);
+    hub.assert_command_fails(&other, b"", "idempotency");
+    assert_eq!(
+        hub.get_quantities(""),
+        json!({"camp/rice/": 30, "depot/rice/": 70})
+    );
+}

@@ -1,6 +1,8 @@
-//! Refuses a new name that mixes alphabets in one word, and looks like a name with stock.
+//! Refuses a new name that looks like a name with stock, but has letters of another alphabet.
 
+use std::collections::BTreeMap;
 use std::ops::{ControlFlow, RangeInclusive};
+use std::sync::LazyLock;
 
 use kumo_view::ViewError;
 use unicode_security::skeleton;
@@ -14,10 +16,28 @@ use crate::rules::quote_name;
 const ALPHABETS: [RangeInclusive<char>; 3] =
     ['A'..='z', '\u{391}'..='\u{3c9}', '\u{400}'..='\u{45f}'];
 
+/// By a letter and an index in [`ALPHABETS`]: the first letter of that alphabet and case that looks the same by UTS #39.
+static CONFUSABLES: LazyLock<BTreeMap<(char, usize), char>> = LazyLock::new(|| {
+    let letters = Vec::from_iter(ALPHABETS.into_iter().flatten().filter_map(|letter| {
+        let shape = (
+            String::from_iter(skeleton(&letter.to_string())),
+            letter.is_uppercase(),
+        );
+        Some((letter, find_alphabet(letter)?, shape))
+    }));
+    let mut confusables = BTreeMap::new();
+    for (letter, _, shape) in &letters {
+        for (other, index, _) in letters.iter().filter(|other| other.2 == *shape) {
+            confusables.entry((*letter, *index)).or_insert(*other);
+        }
+    }
+    confusables
+});
+
 impl Preparer<'_> {
     /// A catalogue decides instead, where there is one.
     pub(super) fn check_look_alikes(&mut self, key: StockKey<'_>) -> Result<(), ViewError> {
-        if !self.view.has_precheck || (key.site.is_ascii() && key.item.is_ascii()) {
+        if !self.view.has_precheck || self.executor.find_stock(key).is_listed() {
             return Ok(());
         }
         for (table, reason, kind, parent, name) in [
@@ -31,7 +51,7 @@ impl Preparer<'_> {
                 {
                     self.executor.reject(reason, || {
                         let [name, other] = [name, other.as_bytes()].map(quote_name);
-                        format!("the new {kind} {name} mixes alphabets; did you mean {other}, which looks the same?")
+                        format!("the new {kind} {name} mixes alphabets or uses another one; did you mean {other}, which looks the same?")
                     });
                 }
             }
@@ -51,33 +71,35 @@ impl Preparer<'_> {
     }
 }
 
-/// The other spellings of `name` that look the same by UTS #39, and have its mixed words in one alphabet.
+/// Returns the other spellings of `name` that look the same: with its mixed words in one alphabet, and also with every
+/// word that can be written in that alphabet.
 fn list_look_alikes(name: &str) -> Vec<String> {
-    let find_alphabet = |letter: char| {
-        (ALPHABETS.iter()).position(|range| letter.is_alphabetic() && range.contains(&letter))
-    };
-    let compute_skeleton = |letter: char| String::from_iter(skeleton(&letter.to_string()));
-    let convert_word = |word: &str, target: usize| {
+    let convert_word = |word: &str, target: usize, converts_all_words: bool| {
         let alphabets = word.chars().filter_map(find_alphabet);
         let is_mixed = alphabets.clone().min() != alphabets.max();
         let convert_letter = |letter: char| match find_alphabet(letter) {
-            Some(index) if is_mixed && index != target => {
-                let expected = compute_skeleton(letter);
-                ALPHABETS[target].clone().find(|other| {
-                    other.is_alphabetic()
-                        && other.is_uppercase() == letter.is_uppercase()
-                        && compute_skeleton(*other) == expected
-                })
+            Some(index) if index != target && (is_mixed || converts_all_words) => {
+                CONFUSABLES.get(&(letter, target)).copied()
             }
             _ => Some(letter),
         };
-        word.chars().map(convert_letter).collect::<Option<String>>()
+        let converted: Option<String> = word.chars().map(convert_letter).collect();
+        converted.or_else(|| (!is_mixed).then(|| word.to_owned()))
     };
-    (0..ALPHABETS.len())
-        .filter_map(|target| {
+    let mut spellings = Vec::new();
+    for converts_all_words in [false, true] {
+        for target in 0..ALPHABETS.len() {
             let words = name.split_inclusive(|letter: char| !letter.is_alphabetic());
-            words.map(|word| convert_word(word, target)).collect()
-        })
-        .filter(|other: &String| other != name)
-        .collect()
+            let spelling: Option<String> =
+                (words.map(|word| convert_word(word, target, converts_all_words))).collect();
+            let spelling = spelling.filter(|other| other != name && !spellings.contains(other));
+            spellings.extend(spelling);
+        }
+    }
+    spellings
+}
+
+/// Returns the index in [`ALPHABETS`] of `letter`.
+fn find_alphabet(letter: char) -> Option<usize> {
+    (ALPHABETS.iter()).position(|range| range.contains(&letter) && letter.is_alphabetic())
 }
