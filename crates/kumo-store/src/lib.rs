@@ -16,6 +16,7 @@ mod removed_files;
 mod report;
 mod scrub;
 pub mod snapshot;
+mod spill_buffer;
 mod storage;
 mod sync_job;
 mod synced_end;
@@ -36,6 +37,7 @@ pub use history::{
 pub use removed_files::RemovedFiles;
 pub use report::{DamagedRange, RecoveryReport};
 pub use scrub::find_damaged_file;
+pub use spill_buffer::SpillBuffer;
 pub use storage::{MirrorFilter, Storage, StorageConfig, StorageStamp};
 pub use sync_job::{SyncJob, SyncResult};
 pub use synced_end::PreviousRelease;

@@ -86,6 +86,8 @@ pub(crate) struct ConfirmedView {
 impl ConfirmedView {
     /// The view is unusable until [`reload`](Self::reload) succeeds.
     pub fn new(application: Arc<dyn Application>, store: Box<dyn ViewStore>) -> Self {
+        let mut executor = Executor::new(application);
+        executor.spill_directory = store.get_spill_directory();
         Self {
             store: StoreOwner::new(store),
             flushing_count: 0,
@@ -95,7 +97,7 @@ impl ConfirmedView {
             flushed_checkpoint_count: 0,
             replay_cost: 0,
             flushed_replay_cost: 0,
-            executor: BatchExecutor::new(Executor::new(application)),
+            executor: BatchExecutor::new(executor),
             uncached_rows: None,
             changed_ranges: Arc::default(),
         }

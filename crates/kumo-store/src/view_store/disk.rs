@@ -139,6 +139,10 @@ impl DiskViewStore {
 }
 
 impl ViewStore for DiskViewStore {
+    fn get_spill_directory(&self) -> Option<Arc<Path>> {
+        Some(self.directory.as_path().into())
+    }
+
     fn snapshot(&self) -> Arc<dyn StoreSnapshot> {
         self.current.clone()
     }

@@ -28,6 +28,11 @@ pub const MAX_KEY_BYTES: usize = 4096;
 
 /// The writer's side of a view store.
 pub trait ViewStore: Send {
+    /// Returns a directory on the store's disk for the files of a [`SpillBuffer`](crate::SpillBuffer).
+    fn get_spill_directory(&self) -> Option<Arc<std::path::Path>> {
+        None
+    }
+
     /// Returns the rows of all ingestions committed so far. Takes constant time.
     fn snapshot(&self) -> Arc<dyn StoreSnapshot>;
 

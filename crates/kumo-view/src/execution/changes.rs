@@ -1,6 +1,6 @@
 //! Turns changed slots into a sorted layer.
 
-use kumo_store::view_store::compare_keys;
+use kumo_store::{SpillBuffer, view_store::compare_keys};
 
 use super::{Access, PREFETCH_DISTANCE, SlotId, SlotTable, Value};
 use crate::{AdditiveHash, rows::Layer};
@@ -113,7 +113,9 @@ pub(crate) fn build_layer(
     get_value: impl Fn(SlotId) -> Value,
 ) -> Layer {
     let row_count = lists[0].len() + lists[1].len();
-    let mut layer = Layer::with_capacity(row_count, row_count * TYPICAL_ROW_BYTES);
+    let bytes =
+        SpillBuffer::with_capacity(row_count * TYPICAL_ROW_BYTES, table.get_spill_directory());
+    let mut layer = Layer::with_capacity(row_count, bytes);
     let mut indexes = [0; 2];
     for _ in 0..row_count {
         let [first, second] = [0, 1].map(|side| lists[side].get(indexes[side]));

@@ -72,6 +72,8 @@ pub(crate) struct Executor {
     pub max_cached_bytes: usize,
     /// Exempts its earlier entries from their writer's `is_revoked`.
     pub revocation: Option<Arc<crate::revocation::ActiveRevocation>>,
+    /// Where `table` keeps the values of an entry that has no limit on its writes, once they exceed `max_cached_bytes`.
+    pub spill_directory: Option<Arc<std::path::Path>>,
     application: Arc<dyn Application>,
     keys: KeyList,
     accesses: Vec<Access>,
@@ -85,6 +87,7 @@ impl Executor {
             max_value_bytes: usize::MAX,
             max_cached_bytes: usize::MAX,
             revocation: None,
+            spill_directory: None,
             application,
             keys: KeyList::default(),
             accesses: Vec::new(),
@@ -96,6 +99,7 @@ impl Executor {
     pub fn clone_empty(&self) -> Self {
         Self {
             revocation: self.revocation.clone(),
+            spill_directory: self.spill_directory.clone(),
             ..Self::new(self.application.clone())
         }
     }
@@ -301,6 +305,7 @@ impl Executor {
             self.max_value_bytes,
             self.max_cached_bytes,
             context.max_written_bytes(),
+            self.spill_directory.as_ref(),
         );
         (&*self.application, transaction, &mut self.value_buffer)
     }

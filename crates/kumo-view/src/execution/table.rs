@@ -4,9 +4,11 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     hash::{BuildHasher, Hasher},
     ops::Range,
+    path::Path,
+    sync::Arc,
 };
 
-use kumo_store::view_store::MAX_KEY_BYTES;
+use kumo_store::{SpillBuffer, view_store::MAX_KEY_BYTES};
 use prefetch_index::prefetch_index;
 
 use super::{Access, PREFETCH_DISTANCE, index::SlotIndex, sort::sort_by_key_bytes};
@@ -43,7 +45,7 @@ impl Value {
     pub const ABSENT: Self = Self([0xff; 8]);
 
     #[inline]
-    fn new(bytes: &[u8], buffer: &mut Vec<u8>) -> Self {
+    fn new(bytes: &[u8], buffer: &mut SpillBuffer) -> Self {
         let length = bytes.len() as u64;
         if bytes.len() <= MAX_INLINE_BYTES {
             let bits = bytes
@@ -148,7 +150,7 @@ pub(crate) struct SlotTable {
     hasher: foldhash::fast::RandomState,
     slots: Vec<SlotState>,
     keys: Vec<u8>,
-    values: Vec<u8>,
+    values: SpillBuffer,
     uncached_hashes: Vec<AdditiveHash>,
     /// The hashes of the keys that are being interned.
     hashes: Vec<u32>,
@@ -186,6 +188,15 @@ impl SlotTable {
         let index_bytes = self.index.memory_bytes();
         let value_bytes = self.values.len() + size_of_val(&self.uncached_hashes[..]);
         index_bytes + size_of_val(&self.slots[..]) + self.keys.len() + value_bytes
+    }
+
+    /// Moves the buffer of values to a file in `directory`. Layers that are built from the table then have a file too.
+    pub fn spill_values(&mut self, directory: &Arc<Path>) {
+        self.values.spill_content(directory);
+    }
+
+    pub fn get_spill_directory(&self) -> Option<&Arc<Path>> {
+        self.values.get_spill_directory()
     }
 
     pub fn has_uncached_values(&self) -> bool {
@@ -257,8 +268,8 @@ impl SlotTable {
     pub fn prefetch_value(&self, value: Value) {
         let start = value.get_range().start;
         let start = std::hint::select_unpredictable(value.is_buffered(), start, 0);
-        prefetch_index(&self.values, start);
-        prefetch_index(&self.values, start + TYPICAL_KEY_BYTES);
+        prefetch_index(&self.values[..], start);
+        prefetch_index(&self.values[..], start + TYPICAL_KEY_BYTES);
     }
 
     #[inline(always)]
@@ -581,7 +592,7 @@ mod tests {
                 assert_eq!(value.get_range(), start..start + length);
             }
         }
-        let inline_value = Value::new(&[0xff; MAX_INLINE_BYTES], &mut Vec::new());
+        let inline_value = Value::new(&[0xff; MAX_INLINE_BYTES], &mut SpillBuffer::default());
         assert!(!inline_value.is_buffered() && !Value::ABSENT.is_buffered());
     }
 }

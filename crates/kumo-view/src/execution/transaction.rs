@@ -1,6 +1,6 @@
 //! The rows as one entry sees them, over a slot table.
 
-use std::{collections::BTreeMap, ops::ControlFlow};
+use std::{collections::BTreeMap, ops::ControlFlow, path::Path, sync::Arc};
 
 use super::{Access, KeyKind, SlotId, SlotTable, Value};
 use crate::{
@@ -26,6 +26,8 @@ pub(super) struct SlotTransaction<'a> {
     compaction_bytes: usize,
     max_value_bytes: usize,
     max_cached_bytes: usize,
+    /// It is `None` if the entry's writes have a limit.
+    spill_directory: Option<&'a Arc<Path>>,
     /// The uncached value that was read last.
     uncached_value: Option<Vec<u8>>,
     failure: Option<Box<ViewError>>,
@@ -47,6 +49,7 @@ impl<'a> SlotTransaction<'a> {
         max_value_bytes: usize,
         max_cached_bytes: usize,
         max_written_bytes: usize,
+        spill_directory: Option<&'a Arc<Path>>,
     ) -> Self {
         Self {
             start_bytes: table.value_bytes(),
@@ -58,6 +61,7 @@ impl<'a> SlotTransaction<'a> {
             base,
             max_value_bytes,
             max_cached_bytes,
+            spill_directory: spill_directory.filter(|_| max_written_bytes == usize::MAX),
             uncached_value: None,
             failure: None,
             remaining_bytes: Some(max_written_bytes),
@@ -192,6 +196,11 @@ impl Transaction for SlotTransaction<'_> {
                     self.table.value_bytes() - self.start_bytes + size_of_val(&self.accesses[..]);
                 self.compaction_bytes =
                     self.table.value_bytes() + live_bytes.max(MIN_COMPACTION_BYTES);
+                if let Some(directory) = self.spill_directory
+                    && self.table.value_bytes() - self.start_bytes > self.max_cached_bytes
+                {
+                    self.table.spill_values(directory);
+                }
             }
         }
     }

@@ -5,7 +5,7 @@ use std::{
     sync::{Arc, OnceLock},
 };
 
-use kumo_store::view_store::compare_keys;
+use kumo_store::{SpillBuffer, view_store::compare_keys};
 
 use super::filter::KeyFilter;
 
@@ -20,7 +20,7 @@ const MIN_FILTERED_KEYS: usize = 64;
 /// Changed rows by ascending key. A value of `None` deletes the row.
 #[derive(Debug, Default)]
 pub(crate) struct Layer {
-    bytes: Vec<u8>,
+    bytes: SpillBuffer,
     rows: Vec<RowLocation>,
     filter: OnceLock<KeyFilter>,
 }
@@ -53,9 +53,10 @@ impl RowOffset {
 }
 
 impl Layer {
-    pub fn with_capacity(row_count: usize, byte_count: usize) -> Self {
+    /// `bytes` must be empty.
+    pub fn with_capacity(row_count: usize, bytes: SpillBuffer) -> Self {
         Self {
-            bytes: Vec::with_capacity(byte_count),
+            bytes,
             rows: Vec::with_capacity(row_count),
             filter: OnceLock::new(),
         }
@@ -146,7 +147,10 @@ impl Layer {
     fn merge(older: &Self, newer: &Self) -> Self {
         let mut merged = Self::with_capacity(
             older.rows.len() + newer.rows.len(),
-            older.bytes.len() + newer.bytes.len(),
+            SpillBuffer::with_capacity(
+                older.bytes.len() + newer.bytes.len(),
+                (older.bytes.get_spill_directory()).or(newer.bytes.get_spill_directory()),
+            ),
         );
         let (mut older_index, mut newer_index) = (0, 0);
         while let Some(older_key) = older.get_key(older_index)

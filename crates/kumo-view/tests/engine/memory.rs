@@ -338,6 +338,17 @@ fn local_writes_are_refused_while_a_full_disk_keeps_the_tail_above_its_budget() 
 
 /// History of protocol version 1 has no limit on the bytes that one entry writes.
 #[test]
+fn one_confirmed_entry_that_writes_many_large_rows_takes_bounded_memory() {
+    let mut world = World::with_parameters(create_world().config, kumo_chain::Parameters::FIRST);
+    let id = world.append_operations(2, 0, &[[FILL_ROWS, 3]]);
+    world.append_operations(2, 0, &[[GROW, 0, 0, 1]]);
+    world.confirm_everything();
+    publish_in_bounded_memory(&mut world);
+    assert!(world.get_outcome(id).is_applied());
+}
+
+/// The entry is unconfirmed, so its undo records have its values.
+#[test]
 #[should_panic(expected = "the view allocated")]
 fn known_issue_one_entry_that_writes_many_large_rows_takes_bounded_memory() {
     let mut world = World::with_parameters(create_world().config, kumo_chain::Parameters::FIRST);
