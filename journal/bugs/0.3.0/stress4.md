@@ -10,3 +10,5 @@ A model tester found it on 2dee6307.
 - **Tests.** `index_batches.rs` in the goods model. `a_few_large_entries_are_stored_so_that_a_reader_need_not_replay_them` failed first.
 - **Cost and limits.** Open: notes are still stored per line, so such a site index exceeds 32 MiB. Storing a note once needs another index format, which
   was not tried. Unconfirmed entries are still replayed in memory.
+- **Failed attempt.** Larger blocks let zstd share notes between items, with no change of format. 850 waybills of 200 lines with random notes of 1 KB took
+  82 MiB with blocks of 64 KiB, 25 MiB with 1 MiB, and 6.6 MiB with 4 MiB. With 1,000 lines that would still be about 33 MiB, and every card would decompress 4 MiB per run.

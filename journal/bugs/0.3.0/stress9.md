@@ -8,3 +8,7 @@ A model tester found it on 2dee6307.
   show that count.
 - **Tests.** `crates/kumo-cli/tests/interface/derived_reads.rs`: `the_preview_of_a_large_group_counts_the_changes_that_it_omits`.
 - **Cost and limits.** Open: the node still simulates the whole group, so a request's time and memory grow with the group's bytes.
+  `conflict_group_page_is_unbounded.py --memory` is an expected failure.
+- **Failed attempt.** Grouping in two passes, with no list per line, and dropping each transit row beyond the listed changes. For 200 and 800 waybills of
+  1,000 lines, the peak grew by 15 and 22 MiB instead of 18 and 32, and the time stayed at 1.3 and 4.5 s (one run each). That is still linear, and
+  wrong if a later conflict names a dropped shipment. Exact figures must execute every conflict. Reading the operations on demand was not tried.
