@@ -261,7 +261,8 @@ async function dateOldAttempt(attempt) {
   if (!isOldAttempt(attempt) || attempt.isDated || !dateMovements(body, time)) return;
   await refreshCurrentNode();
   const isKeyKnown = (attempt.issuedBody && !attempt.ownKey) || node?.run_id === currentNode?.run_id;
-  if (!isKeyKnown && !(await isCountedSince(body, time, row))) return;
+  // A second entry of a count states the same shelf.
+  if (!isKeyKnown && body.type !== "stock.count" && !(await isCountedSince(body, time, row))) return;
   const attempts = listAttempts().map((other) => (isSameRequest(other, attempt) ? { ...other, isDated: true } : other));
   localStorage.setItem(ATTEMPTS_KEY, JSON.stringify(attempts));
 }
@@ -330,7 +331,8 @@ async function postAttempt(attempt, dialogId, isFirstRequest = false) {
  */
 export async function sendAttempt(attempt, ownAttempts = []) {
   const firstAttempt = [...listAttempts(), ...ownAttempts].find((other) => isSameRequest(other, attempt));
-  if (firstAttempt) Object.assign(attempt, { time: firstAttempt.time, isDated: firstAttempt.isDated });
+  const datedAttempt = firstAttempt ?? listLateAttempts().find((other) => isSameRequest(other, attempt));
+  if (datedAttempt) Object.assign(attempt, { time: datedAttempt.time, isDated: datedAttempt.isDated });
   try {
     await storeAndPostAttempt(attempt, ownAttempts);
   } catch (error) {

@@ -18,6 +18,20 @@ export function getNodeTime() {
   return Date.now() + nodeOffsetMs;
 }
 
+/** @typedef {{browserMs: number, nodeMs: number, monotonicMs: number}} ClockReading */
+
+/** @returns {ClockReading} */
+export function readClocks() {
+  return { browserMs: Date.now(), nodeMs: getNodeTime(), monotonicMs: performance.now() };
+}
+
+/** Ignores a step of the browser's or the node's clock. The monotonic clock is only a lower bound, since it may stop during sleep. @param {ClockReading} start */
+export function measureElapsedMs(start) {
+  const end = readClocks();
+  const wallClockMs = Math.min(end.browserMs - start.browserMs, end.nodeMs - start.nodeMs);
+  return Math.max(wallClockMs, end.monotonicMs - start.monotonicMs);
+}
+
 /** Returns the later of the node's time and its hub's, which decides the precheck's expiry. */
 export function getLatestTime() {
   return Date.now() + Math.max(nodeOffsetMs, hubOffsetMs);

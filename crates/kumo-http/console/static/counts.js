@@ -2,8 +2,8 @@
 
 /** @import {Operation, Stock} from "./api.js" */
 import { getAllItems } from "./api.js";
-import { getCurrentNode } from "./attempts.js";
-import { getNodeTime } from "./clock.js";
+import { getCurrentNode, refreshCurrentNode } from "./attempts.js";
+import { getNodeTime, measureElapsedMs } from "./clock.js";
 import { isSameName } from "./names.js";
 import { describeItem, describeTime, isolateName } from "./text.js";
 
@@ -61,10 +61,12 @@ export function listOperations(body) {
   return body.entries ?? body.operations ?? [body];
 }
 
-/** Returns `body` with `time` on each movement that has none, or undefined if there is no such movement. @param {Record<string, any>} body @param {number} time */
+/** Returns `body` with `time` on each movement or count that has none, or undefined if there is no such operation. @param {Record<string, any>} body @param {number} time */
 export function dateMovements(body, time) {
   const datedBody = structuredClone(body);
-  const movements = listOperations(datedBody).filter(isUndatedMovement);
+  const movements = listOperations(datedBody).filter(
+    (operation) => isUndatedMovement(operation) || (operation.type === "stock.count" && !operation.occurred_at),
+  );
   for (const movement of movements) movement.occurred_at = new Date(time).toISOString();
   return movements.length > 0 ? datedBody : undefined;
 }
@@ -133,6 +135,9 @@ export async function findCountQuestion(operations, handoff) {
 
 /** Returns when the figure was typed, by the node's clock, if its dialog has been open for long. @param {import("./writes.js").InputTimes} inputTimes */
 export async function findCountTime({ openedAt, counted = openedAt }) {
-  if ((getCurrentNode()?.rules_version ?? 0) < 5 || Date.now() - openedAt <= MAX_UNDATED_AGE_MS) return {};
-  return { occurred_at: new Date(getNodeTime() - (Date.now() - counted)).toISOString() };
+  if ((getCurrentNode()?.rules_version ?? 0) < 5 || measureElapsedMs(openedAt) <= MAX_UNDATED_AGE_MS) return {};
+  // The browser's clock may have been set since the last status.
+  await refreshCurrentNode().catch(() => {});
+  if (measureElapsedMs(openedAt) <= MAX_UNDATED_AGE_MS) return {};
+  return { occurred_at: new Date(getNodeTime() - measureElapsedMs(counted)).toISOString() };
 }

@@ -2,6 +2,7 @@
 
 /** @import {Operation} from "./api.js" */
 /** @import {Attempt, WriteKey, WriteRequest} from "./attempts.js" */
+/** @import {ClockReading} from "./clock.js" */
 /** @import {Field} from "./fields.js" */
 import { ApiError, generateName, generateShipmentCode } from "./api.js";
 import {
@@ -28,8 +29,8 @@ import {
   setUnsentWrite,
   UnknownResultError,
 } from "./attempts.js";
-import { getNodeTime } from "./clock.js";
-import { findCountQuestion, isUndatedMovement, listOperations } from "./counts.js";
+import { getNodeTime, measureElapsedMs, readClocks } from "./clock.js";
+import { findCountQuestion, isUndatedMovement, listOperations, MAX_UNDATED_AGE_MS } from "./counts.js";
 import { createActions, createButton, createDialog, createElement, getElement } from "./dom.js";
 import { createField, EXPIRY_FIELD, InputError, readFields, TIME_FIELD } from "./fields.js";
 import {
@@ -59,7 +60,7 @@ import { describeMessage, describeOperation, describeReason, isolateName } from 
  * @property {string[]} [expectedReasons] If the precheck refuses the write for one of these, it is saved anyway.
  * @property {() => Promise<string>} [generateName]
  * @property {(body: Record<string, any>) => unknown} [onSaved]
- * @typedef {{openedAt: number, [name: string]: number}} InputTimes When the dialog was opened, and each field last changed.
+ * @typedef {{openedAt: ClockReading, [name: string]: ClockReading}} InputTimes When the dialog was opened, and each field last changed.
  * @typedef {{elements: Node[], readValues: () => object}} Editor The part of a form below its fields.
  */
 
@@ -162,7 +163,9 @@ class WriteDialog {
   #overridesEscrow = false;
   #isAdditional = false;
   /** @type {InputTimes} */
-  #inputTimes = { openedAt: Date.now() };
+  #inputTimes = { openedAt: readClocks() };
+  /** When the present values were first submitted, if that Save could not send them after an earlier attempt. @type {ClockReading | undefined} */
+  #unsentAt;
   /** The `before_count` that the user has chosen, or null if the user does not know. @type {string[] | null | undefined} */
   #beforeCount;
   /** @type {Attempt["derivation"]} */
@@ -200,7 +203,8 @@ class WriteDialog {
       this.#dialog.oncancel = (event) => this.#keepFilledForm(event);
     }
     this.#form.oninput = ({ target }) => {
-      if (target instanceof HTMLInputElement) this.#inputTimes[target.name] = Date.now();
+      if (target instanceof HTMLInputElement) this.#inputTimes[target.name] = readClocks();
+      this.#unsentAt = undefined;
       this.#dialog.ariaDisabled = null;
       this.#skipsPrecheck = false;
       this.#overridesEscrow = false;
@@ -350,8 +354,12 @@ class WriteDialog {
 
   /** @param {Record<string, any>} values @param {WriteKey} writeKey @returns {Attempt} */
   #buildAttempt(values, { key, issuedBody, generatedName = key, isNodeDown }) {
+    const request = this.#buildRequest(values, generatedName);
+    const ageMs = this.#unsentAt ? measureElapsedMs(this.#unsentAt) : 0;
+    // Its retry may come much later, and must not change the body of a random key. A date would flag a prompt count.
+    const needsDate = (isNodeDown && request.body.type !== "stock.count") || ageMs > MAX_UNDATED_AGE_MS;
     return {
-      ...this.#buildRequest(values, generatedName),
+      ...request,
       derivation: this.#derivation,
       key,
       issuedBody,
@@ -359,9 +367,8 @@ class WriteDialog {
       dialogId: this.#id,
       skipsPrecheck: this.#skipsPrecheck,
       node: getCurrentNode(),
-      time: getNodeTime(),
-      // Its retry may come much later, and must not change the body of a random key.
-      isDated: isNodeDown && (getCurrentNode()?.rules_version ?? 0) >= 5,
+      time: getNodeTime() - ageMs,
+      isDated: needsDate && (getCurrentNode()?.rules_version ?? 0) >= 5,
     };
   }
 
@@ -410,6 +417,7 @@ class WriteDialog {
   /** Makes the next Save a new write, which a repeated Enter must not trigger. @param {Attempt | undefined} savedAttempt */
   #startSecondWrite(savedAttempt) {
     this.#attempts = [];
+    this.#unsentAt = undefined;
     this.#inheritedAttempts = [];
     if (savedAttempt) removeLateAttempt(savedAttempt);
     this.#form.prepend(this.#disabledDefaultButton);
@@ -543,6 +551,7 @@ class WriteDialog {
       return `Not saved: ${describeReason(error.code, attempt?.body, error.message)}.`;
     }
     if (attempt) this.#attempts.push(attempt);
+    else if (this.#attempts.length > 0) this.#unsentAt ??= readClocks();
     const cause =
       error instanceof ApiError ? `The node reports: ${describeMessage(error.message)}` : "The node did not answer";
     if (this.#attempts.length === 0) return `${cause}. The write is not saved.`;

@@ -63,7 +63,7 @@ async function retryWrite() {
 // parts11
 for (const isRetried of [true, false]) {
   const subject = `a count that is ${isRetried ? "retried after two hours" : "saved at once"}`;
-  test(`${subject} does not include a later issue`, { skip, todo: isRetried }, async () => {
+  test(`${subject} does not include a later issue`, { skip }, async () => {
     await openConsole([buildReceive(device.site, "rice", 100)]);
     await fillRowDialog("Count", "counted", "95");
     if (isRetried) await saveAfterCrash();
@@ -85,7 +85,7 @@ for (const isRetried of [true, false]) {
 // parts12
 for (const stepHours of [3, 0]) {
   const subject = `a step of the browser's clock by ${stepHours} h`;
-  test(`${subject} does not date an open count before an earlier issue`, { skip, todo: stepHours > 0 }, async () => {
+  test(`${subject} does not date an open count before an earlier issue`, { skip }, async () => {
     await openConsole([buildReceive(device.site, "rice", 100)]);
     await advanceClocks(4 * HOUR_SECONDS);
     hub.writeConfirmed([buildIssue(device.site, "rice", 10)]);
@@ -109,7 +109,7 @@ for (const stepHours of [3, 0]) {
 // parts13
 for (const isDated of [true, false]) {
   const subject = `entering an issue again after its ${isDated ? "dated" : "undated"} retry`;
-  test(`${subject} is reported as that issue`, { skip, todo: isDated }, async () => {
+  test(`${subject} is reported as that issue`, { skip }, async () => {
     await openConsole([buildReceive(device.site, "rice", 100)]);
     await fillRowDialog("Issue", "quantity", "10");
     if (isDated) await saveAfterCrash();
@@ -129,7 +129,7 @@ for (const isDated of [true, false]) {
 // parts14
 for (const isEdited of [true, false]) {
   const subject = `an issue that is ${isEdited ? "edited" : "repeated"} while its node is down`;
-  test(`${subject} keeps its time`, { skip, todo: isEdited }, async () => {
+  test(`${subject} keeps its time`, { skip }, async () => {
     await openConsole([buildReceive(device.site, "rice", 100)]);
     await fillRowDialog("Issue", "quantity", isEdited ? "1" : "10");
     await device.stop("SIGKILL");
