@@ -16,6 +16,8 @@ const VALUE_COLUMNS: [&str; 6] = [
     "protected",
 ];
 
+const DASHES: [char; 4] = ['-', '\u{2013}', '\u{2014}', '\u{2212}'];
+
 /// A number or a date, with a format other than General.
 pub struct FormattedCell {
     pub format_code: std::rc::Rc<str>,
@@ -71,13 +73,25 @@ impl FormattedCell {
             })
     }
 
-    /// Whether the format may show neither a digit nor a dash for zero, as `0;-0;;@` and `#,###` do.
-    fn hides_zero(&self) -> bool {
+    /// Whether the format may show neither a digit, a dash nor a word for zero, as `0;-0;;@` and `#,###` do.
+    pub fn hides_zero(&self) -> bool {
         self.list_sections(2).into_iter().any(|section| {
             let symbols = list_symbols(section);
-            let has_dash =
-                symbols.contains('-') || section.contains("\"-\"") || section.contains("\\-");
-            !(has_dash || symbols.contains('0') || symbols.contains("general"))
+            let mut literals = section.split('"').skip(1).step_by(2);
+            // Beside a placeholder, a word is a unit.
+            let has_word = !symbols.contains(['#', '?'])
+                && literals
+                    .clone()
+                    .any(|text| text.contains(char::is_alphanumeric));
+            let has_dash = symbols.contains(DASHES)
+                || literals.any(|text| text.trim().starts_with(DASHES))
+                || section
+                    .split('\\')
+                    .skip(1)
+                    .any(|text| text.starts_with(DASHES));
+            let is_white = section.to_lowercase().contains("[white]");
+            is_white
+                || !(has_dash || has_word || symbols.contains('0') || symbols.contains("general"))
         })
     }
 }
@@ -125,9 +139,10 @@ impl Worksheet {
                 !markup.hidden_columns.contains(&index),
                 "the column {column} is hidden; show it, or delete it"
             );
+            let hides_zero = column == "counted" && markup.may_hide_zero(index);
             for (&number, cells) in self.rows.range(body_rows.clone()) {
                 let text = cells.get(index).map_or("", String::as_str);
-                check_zero_is_visible(number, text, column == "counted" && markup.hides_zeros)?;
+                check_zero_is_visible(number, text, hides_zero)?;
             }
         }
         for &(number, index) in markup.uncomputed_cells.range((header_number + 1, 0)..) {

@@ -7,6 +7,7 @@ use anyhow::{Context, Result, ensure};
 use quick_xml::events::{BytesStart, Event};
 use zip::ZipArchive;
 
+use super::display::FormattedCell;
 use super::{MAX_COLUMN_COUNT, MAX_UNCOMPRESSED_BYTES};
 
 /// A lower row shows no text.
@@ -35,7 +36,9 @@ pub struct Markup {
     pub hidden_rows: BTreeSet<u64>,
     pub hidden_columns: BTreeSet<usize>,
     /// Whether the worksheet shows every 0 as an empty cell.
-    pub hides_zeros: bool,
+    hides_zeros: bool,
+    /// The ranges of columns with a conditional format that hides a 0.
+    zero_hiding_columns: BTreeSet<[usize; 2]>,
     /// The row and column of each formula whose result is not stored, or is a placeholder.
     pub uncomputed_cells: BTreeSet<(u64, usize)>,
 }
@@ -97,7 +100,45 @@ fn find_value(
     Ok(value)
 }
 
+/// Returns the indexes of the conditional styles whose number format hides a 0.
+fn list_zero_hiding_styles(archive: &mut Archive<'_>) -> Result<BTreeSet<usize>> {
+    const STYLES_PATH: &str = "xl/styles.xml";
+    let (mut indexes, mut style_count) = (BTreeSet::new(), 0_usize);
+    if archive.index_for_name(STYLES_PATH).is_some() {
+        visit_events(archive, STYLES_PATH, |event| {
+            if let Event::Start(element) = event {
+                style_count += usize::from(element.local_name().as_ref() == "dxf");
+                if let Some(code) = find_attribute(&element, "formatCode")
+                    && (FormattedCell {
+                        format_code: code.into(),
+                        date: None,
+                    })
+                    .hides_zero()
+                {
+                    indexes.extend(style_count.checked_sub(1));
+                }
+            }
+            Ok(())
+        })?;
+    }
+    Ok(indexes)
+}
+
+/// Returns the first and the last column of the cell ranges in `references`, such as `B2:B9 D2`.
+fn parse_column_range(references: &str) -> [usize; 2] {
+    let indexes = (references.split([' ', ':']))
+        .map(|reference| parse_column_number(reference).saturating_sub(1));
+    [indexes.clone().min(), indexes.max()].map(Option::unwrap_or_default)
+}
+
 impl Markup {
+    /// Whether an option or a conditional format may show a 0 in the column `index` as an empty cell.
+    pub fn may_hide_zero(&self, index: usize) -> bool {
+        self.hides_zeros
+            || (self.zero_hiding_columns.iter())
+                .any(|&[first, last]| (first..=last).contains(&index))
+    }
+
     /// Reads the worksheet `name`.
     pub fn read(archive: &mut Archive<'_>, name: &str) -> Result<Self> {
         const WORKBOOK_PATH: &str = "xl/workbook.xml";
@@ -122,7 +163,8 @@ impl Markup {
         .is_some();
         let (mut markup, mut row_number, mut column_count) = (Self::default(), 0_u64, 0_usize);
         let (mut has_formula, mut has_result, mut is_in_value) = (false, false, false);
-        let mut is_text = false;
+        let (mut is_text, mut conditional_columns) = (false, [0; 2]);
+        let zero_hiding_styles = list_zero_hiding_styles(archive)?;
         visit_events(archive, &path, |event| {
             match event {
                 Event::Start(element) => match element.local_name().as_ref() {
@@ -130,7 +172,23 @@ impl Markup {
                         let flag = find_attribute(&element, "showZeros");
                         markup.hides_zeros |= matches!(flag.as_deref(), Some("0" | "false"));
                     }
-                    "col" if has_flag(&element, "hidden") => {
+                    "conditionalFormatting" => {
+                        conditional_columns = parse_column_range(
+                            &find_attribute(&element, "sqref").unwrap_or_default(),
+                        );
+                    }
+                    "cfRule" => {
+                        let index =
+                            find_attribute(&element, "dxfId").and_then(|text| text.parse().ok());
+                        if index.is_some_and(|index| zero_hiding_styles.contains(&index)) {
+                            markup.zero_hiding_columns.insert(conditional_columns);
+                        }
+                    }
+                    "col"
+                        if has_flag(&element, "hidden")
+                            || find_attribute(&element, "width")
+                                .is_some_and(|text| text.parse() == Ok(0.0)) =>
+                    {
                         let [first, last] = ["min", "max"].map(|name| {
                             find_attribute(&element, name)
                                 .and_then(|text| text.parse().ok())

@@ -9,7 +9,7 @@ const SCHEMA: Schema = Schema {
     optional: &["lot", "expires_on"],
 };
 /// The formats of the styles from 1 on.
-const FORMATS: [&str; 15] = [
+const FORMATS: [&str; 18] = [
     "00000",
     "0.00",
     "mmm-yy",
@@ -25,6 +25,9 @@ const FORMATS: [&str; 15] = [
     "#&quot; kg&quot;",
     "_(* #,##0_);_(* (#,##0);_(* &quot;-&quot;_);_(@_)",
     "[&lt;1000]0;0,&quot;k&quot;",
+    "#,##0;-#,##0;&quot; \u{2013} &quot;",
+    "0;-0;&quot;nil&quot;",
+    "0;-0;[White]0",
 ];
 /// 2038-07-01.
 const FIRST_OF_JULY: u32 = 50_587;
@@ -72,7 +75,7 @@ fn build_archive(columns: &[&str], rows: &str, suffix: &str, padding_mib: usize)
         ("_rels/.rels", r#"<Relationships><Relationship Id="a" Type="http://schemas.openxmlformats.org/officeDocument/2006/relationships/officeDocument" Target="xl/workbook.xml"/></Relationships>"#.to_owned()),
         ("xl/workbook.xml", r#"<workbook><sheets><sheet name="S" sheetId="1" r:id="a"/><sheet name="Log" sheetId="2" r:id="b"/></sheets></workbook>"#.to_owned()),
         ("xl/_rels/workbook.xml.rels", r#"<Relationships><Relationship Id="a" Type="http://schemas.openxmlformats.org/officeDocument/2006/relationships/worksheet" Target="worksheets/1.xml"/><Relationship Id="b" Type="http://schemas.openxmlformats.org/officeDocument/2006/relationships/worksheet" Target="worksheets/2.xml"/></Relationships>"#.to_owned()),
-        ("xl/styles.xml", format!("<styleSheet><numFmts>{formats}</numFmts><cellXfs>{styles}</cellXfs></styleSheet>")),
+        ("xl/styles.xml", format!(r#"<styleSheet><numFmts>{formats}</numFmts><cellXfs>{styles}</cellXfs><dxfs><dxf/><dxf><numFmt numFmtId="300" formatCode=";;;"/></dxf></dxfs></styleSheet>"#)),
         ("xl/worksheets/2.xml", format!("<worksheet><sheetData><row>{log_cells}</row></sheetData></worksheet>")),
         ("xl/worksheets/1.xml", format!("<worksheet><sheetData><row>{header}</row>{rows}</sheetData>{suffix}</worksheet>")),
     ] {
@@ -225,6 +228,9 @@ fn count_with_a_hidden_zero_or_a_date_cell_is_refused() {
         (format_number(13, 0), "row 2: counted looks empty"),
         (format_number(9, 0), "0"),
         (format_number(14, 0), "0"),
+        (format_number(16, 0), "0"),
+        (format_number(17, 0), "0"),
+        (format_number(18, 0), "row 2: counted looks empty"),
         (format_number(15, 7000), "row 2: counted has the format"),
         (format_number(9, 7000), "7000"),
         (format_number(7, 7000), "row 2: counted has the format"),
@@ -251,9 +257,22 @@ fn count_that_the_worksheet_hides_is_refused() {
         required: &["item", "counted"],
         optional: &[],
     };
+    let format_rule = |range: &str, style_index: usize| {
+        format!(
+            r#"<conditionalFormatting sqref="{range}"><cfRule dxfId="{style_index}"/></conditionalFormatting>"#
+        )
+    };
     let without_zeros = r#"<sheetViews><sheetView showZeros="0"/></sheetViews>"#;
     for (markup, counted, expected) in [
         (without_zeros, 7, "7"),
+        (&format_rule("B2:B9", 1), 0, "row 2: counted looks empty"),
+        (&format_rule("B2:B9", 0), 0, "0"),
+        (&format_rule("C2:D9", 1), 0, "0"),
+        (
+            r#"<cols><col min="2" max="2" width="0"/></cols>"#,
+            7,
+            "the column counted is hidden",
+        ),
         (without_zeros, 0, "row 2: counted looks empty"),
         (r#"<cols><col min="3" max="9" hidden="1"/></cols>"#, 7, "7"),
         (
