@@ -172,7 +172,7 @@ impl Amendment {
                 trip_positions: None,
             });
         }
-        amendment.set_max_expected(reader, &movement, request.partial)?;
+        amendment.set_max_expected(reader, &movement, request)?;
         Ok(amendment)
     }
 

@@ -77,13 +77,15 @@ impl<'a> Operation<'a> {
     /// Whether its writer has recorded that it claims protected stock, in the quantity of the last count's variance.
     #[inline(always)]
     pub(crate) fn is_prompt_claim(&self) -> bool {
-        self.observed.counter.is_some_and(|counter| counter != 1)
+        self.observed
+            .counter
+            .is_some_and(|counter| counter % 2 == 0)
             && matches!(&self.action, Action::Move(movement) if movement.source.is_some())
     }
 
-    /// For a dispatch, returns whether its writer [saw a short acceptance](Observed::record_short_acceptance).
-    pub(crate) fn follows_short_acceptance(&self) -> bool {
-        self.observed.counter > Some(0)
+    /// For a dispatch, returns the hash of the [acceptances that its writer saw](Observed::record_acceptances).
+    pub(crate) fn get_acceptance_hash(&self) -> Option<u64> {
+        (self.observed.counter.map(|counter| counter.div_ceil(2))).filter(|&hash| hash > 0)
     }
 
     /// Returns the shipment's name and the movement, if the operation is a dispatch or an offer.

@@ -57,10 +57,10 @@ impl Observed {
         self.counter = Some(self.counter.unwrap_or(1 << OVERLAP_OFFSET) | EARLY_ACCEPTANCE_BIT);
     }
 
-    /// For a dispatch, records that its writer saw a short acceptance end one of its lines. The `counter` becomes 1, or
-    /// 2 for a [prompt claim](Operation::is_prompt_claim).
-    pub(crate) fn record_short_acceptance(&mut self) {
-        self.counter = Some(1 + u64::from(self.counter.is_some()));
+    /// For a dispatch, records the non-zero `hash` of the acceptances that its writer saw end its lines. The `counter`
+    /// becomes odd, or even for a [prompt claim](Operation::is_prompt_claim).
+    pub(crate) fn record_acceptances(&mut self, hash: u64) {
+        self.counter = Some(2 * hash - u64::from(self.counter.is_none()));
     }
 
     /// Returns how many of those may have one of its items. Rules version 5 does not record that.

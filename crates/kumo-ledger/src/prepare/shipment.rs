@@ -12,7 +12,7 @@ use crate::operation::{
 };
 use crate::reason::{ALREADY_EXISTS, NOT_FOUND, UNKNOWN_SITE};
 use crate::rows::{
-    EndedWaybill, GoodsDigest, ReceiptRow, RecountCauses, TransitLine, TransitRow, decode_record,
+    EndedWaybill, GoodsDigest, LastAcceptance, ReceiptRow, RecountCauses, TransitRow, decode_record,
 };
 use crate::rules::{compute_digests, quote_name};
 use crate::shipment_code::ShipmentCode;
@@ -93,13 +93,11 @@ impl Preparer<'_> {
             self.observe_receipt(movement, shipment, is_in_transit.then_some(&row), observed);
             return self.observe_line_records(movement, shipment, &row, observed);
         }
-        let has_short_acceptance = |line: TransitLine<'_>| {
-            let record = row.find_record(&line, self.executor.period);
-            (record.and_then(|record| record.receipt))
-                .is_some_and(|receipt| receipt.is_acceptance && receipt.compute_loss() > 0)
-        };
-        if movement.transit_postings().any(has_short_acceptance) {
-            observed.record_short_acceptance();
+        let acceptances = (movement.transit_postings())
+            .filter(|line| row.get_quantity(line) >= 0)
+            .filter_map(|line| row.find_record(&line, self.executor.period)?.acceptance);
+        if let Some(hash) = LastAcceptance::combine_hashes(acceptances) {
+            observed.record_acceptances(hash);
         }
         if let Some(shipment) = movement.shipment()
             && self.is_received_code(shipment, &row)
@@ -197,7 +195,7 @@ impl Preparer<'_> {
             let receipt_count = self.find_receipts(shipment).count_since(period);
             let seen_count = operation.observed.get_receipt_count();
             let has_other_receipt = receipt_count != seen_count + *own_count
-                && !((seen_count, *own_count, receipt_count) == (0, 1, 2)
+                && !((seen_count, *own_count) == (0, 1)
                     && self.is_other_early_part(receipt, shipment));
             // A receipt that may repeat it has flagged its rows, unless a count has cleared that.
             let may_be_repeated = |posting: Posting<'_>| {
@@ -212,13 +210,13 @@ impl Preparer<'_> {
         !own_counts.is_empty()
     }
 
-    /// Whether the only other receipt of `shipment` lacks its dispatch, and has both expected and received other goods
+    /// Whether the posted receipts of `shipment` lack their dispatch, and have both expected and received other goods
     /// than the rejected `receipt`.
     fn is_other_early_part(&mut self, receipt: &Movement<'_>, shipment: Shipment<'_>) -> bool {
         let (_, value) = self.executor.copy_transit(shipment.name).unzip();
         let value = value.unwrap_or_default();
         let row = TransitRow::decode(&value).unwrap_or_default();
-        let mut other_lines = Vec::new();
+        let (mut other_lines, mut has_corrected_part) = (Vec::new(), false);
         for line in &row.lines {
             if line.quantity > 0 || [line.from, line.to] != [shipment.from, shipment.to] {
                 return false;
@@ -229,6 +227,7 @@ impl Preparer<'_> {
             );
             let quantity =
                 (record.and_then(|record| record.receipt)).map_or(expected, |other| other.quantity);
+            has_corrected_part |= record.is_some_and(|record| record.has_corrected_part);
             other_lines.push(Line {
                 expected,
                 ..Line::new(line.item, line.lot, quantity)
@@ -249,13 +248,15 @@ impl Preparer<'_> {
             })
         };
         let [own_goods, other_goods] = [receipt, &other].map(list_goods);
-        // These digests match only if no dispatch has changed the lines, and nothing arrived beyond them.
-        let digests = self.find_receipts(shipment).digests;
-        compute_digests(&other)
-            .into_iter()
-            .all(|digest| digests.contains(digest))
-            && own_goods[0] != other_goods[0]
-            && own_goods[1] != other_goods[1]
+        let receipts = self.find_receipts(shipment);
+        let is_distinct = match has_corrected_part {
+            // The lines are the sum of several receipts.
+            true => !receipts.has_repeated_goods && receipts.digests.are_all_wide(),
+            // These digests match only if no dispatch has changed the lines, and nothing arrived beyond them.
+            false => (compute_digests(&other).into_iter())
+                .all(|digest| receipts.digests.contains(digest)),
+        };
+        is_distinct && own_goods[0] != other_goods[0] && own_goods[1] != other_goods[1]
     }
 
     /// Marks a receipt that the transit `row` does not cover as stray, unless the view has every receipt of its name.

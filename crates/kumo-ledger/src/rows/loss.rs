@@ -5,8 +5,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::operation::ObservedReceipts;
 
-/// A row with more parts forgets the entries of the oldest.
-const MAX_PART_COUNT: usize = 64;
+/// A row with more parts forgets the oldest acknowledged ones, and then the receipts of the oldest open ones.
+const MAX_PART_COUNT: usize = 512;
 
 /// A quantity that was lost in transit.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -51,6 +51,26 @@ impl LossParts {
         open_parts.fold(0, |sum, part| sum.saturating_add(part.quantity))
     }
 
+    /// Returns the acknowledged quantity that the parts record.
+    pub(crate) fn sum_acknowledged_parts(&self) -> i64 {
+        let parts = self.parts.iter().filter(|part| !part.is_open());
+        parts.fold(0, |sum, part| sum.saturating_add(part.quantity))
+    }
+
+    /// Returns what remains of the loss that a writer saw with `receipts`, if that is of one receipt and has no
+    /// acknowledgment.
+    pub(crate) fn find_only_loss(&self, receipts: ObservedReceipts<'_>) -> Option<i64> {
+        let mut parts = (self.parts.iter())
+            .filter(|part| part.receipt.is_none_or(|id| receipts.contains_id(id)));
+        let is_only_loss = parts.all(|part| {
+            part.is_open()
+                && part
+                    .receipt
+                    .is_some_and(|id| ObservedReceipts::encode_ids([id].into_iter()) == receipts.0)
+        });
+        Some(self.sum_open_parts(Some(receipts))).filter(|&loss| is_only_loss && loss > 0)
+    }
+
     /// Returns the known receipts of the parts that the loss row includes.
     pub(crate) fn iter_open_receipts(&self) -> impl Iterator<Item = EntryId> {
         (self.parts.iter().filter(|part| part.is_open())).filter_map(|part| part.receipt)
@@ -64,21 +84,30 @@ impl LossParts {
         });
     }
 
-    /// Lowers the loss of `receipt` from `old_loss` to `new_loss`. Its open parts go first.
+    /// Lowers the loss of `receipt` from `old_loss` to `new_loss`. Its open parts go first, and those of unknown receipts last.
     pub(crate) fn withdraw_loss(&mut self, receipt: EntryId, old_loss: i64, new_loss: i64) {
-        let receipt =
-            Some(receipt).filter(|&id| self.parts.iter().any(|part| part.receipt == Some(id)));
+        let own_parts = self
+            .parts
+            .iter()
+            .filter(|part| part.receipt == Some(receipt));
+        let unknown_loss =
+            own_parts.fold(old_loss, |loss, part| loss.saturating_sub(part.quantity));
         // Among the losses of unknown receipts, an acknowledgment of the same quantity belongs to this one.
-        let exact_index = self.parts.iter().position(|part| {
-            receipt.is_none()
-                && part.receipt.is_none()
-                && !part.is_open()
-                && part.quantity == old_loss
+        let exact_index = (self.parts.iter()).position(|part| {
+            part.receipt.is_none() && !part.is_open() && part.quantity == unknown_loss
         });
         let mut indexes = Vec::from_iter(
-            (0..self.parts.len()).filter(|&index| self.parts[index].receipt == receipt),
+            (0..self.parts.len())
+                .filter(|&index| self.parts[index].receipt.is_none_or(|id| id == receipt)),
         );
-        indexes.sort_by_key(|&index| (Some(index) != exact_index, !self.parts[index].is_open()));
+        indexes.sort_by_key(|&index| {
+            let part = &self.parts[index];
+            (
+                part.receipt.is_none(),
+                Some(index) != exact_index,
+                !part.is_open(),
+            )
+        });
         let mut remaining = old_loss - new_loss;
         for index in indexes {
             let part = &mut self.parts[index];
@@ -160,6 +189,12 @@ impl LossParts {
     pub(crate) fn compact_parts(&mut self) {
         self.parts
             .retain(|part| part.quantity > 0 || !part.is_open());
+        let mut excess_count = self.parts.len().saturating_sub(MAX_PART_COUNT);
+        self.parts.retain(|part| {
+            let is_removed = excess_count > 0 && !part.is_open();
+            excess_count -= usize::from(is_removed);
+            !is_removed
+        });
         if self.parts.len() > MAX_PART_COUNT {
             let open_quantity = self.sum_open_parts(None);
             self.parts.drain(..=self.parts.len() - MAX_PART_COUNT);

@@ -23,7 +23,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::decision::{AcceptanceSources, AmendedLine, ConflictOrigin, DecisionRow};
 pub(crate) use self::last_count::{LastCount, RECORDING_MARGIN_SECONDS, Recording};
-pub use self::line_record::{LastReceipt, LineRecord};
+pub use self::line_record::{LastAcceptance, LastReceipt, LineRecord, PreviousTrip};
 pub use self::loss::LossParts;
 pub use self::policy::{EscrowRow, HoldRow, ItemRow, LotRow, PolicyCounts, ProtectionRow, SiteRow};
 pub(crate) use self::receipt_digests::{GoodsDigest, ReceiptDigests};

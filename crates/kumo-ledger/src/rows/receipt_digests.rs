@@ -61,6 +61,23 @@ impl ReceiptDigests {
         self.0.iter().any(|&stored| digest.matches(stored))
     }
 
+    /// Whether each digest has the form of rules version 6, and is not [`GoodsDigest::COMPLETE`].
+    pub fn are_all_wide(&self) -> bool {
+        self.0
+            .iter()
+            .all(|digest| digest >> (WIDE_DIGEST_BITS - 1) != 0)
+    }
+
+    /// Whether it has one of the digests in `other`.
+    #[inline]
+    pub fn intersects(&self, other: &Self) -> bool {
+        other.0.iter().any(|digest| {
+            self.0
+                .iter()
+                .any(|stored| stored & !PREVIOUS_PERIOD_BIT == *digest)
+        })
+    }
+
     pub fn remove(&mut self, digest: GoodsDigest) {
         self.0.retain(|stored| !digest.matches(*stored));
     }

@@ -185,7 +185,7 @@ impl<'a> TransitRow<'a> {
     }
 
     /// Returns the record of `line` in `period`.
-    pub(crate) fn find_record(&self, line: &TransitLine<'_>, period: i64) -> Option<&LineRecord> {
+    pub fn find_record(&self, line: &TransitLine<'_>, period: i64) -> Option<&LineRecord> {
         let line_hash = (!self.records.is_empty()).then(|| line.hash_names())?;
         (self.records.iter())
             .find(|record| record.line_hash == line_hash)
@@ -248,6 +248,10 @@ pub struct ReceiptRow {
     pub(crate) items: ReceiptItems,
     /// Whether the last one was rejected.
     pub is_rejected: bool,
+    /// From rules version 6 on, whether two of them have had a common digest.
+    pub has_repeated_goods: bool,
+    /// From rules version 6 on, whether a dispatch with another name has had this one as its `waybill`.
+    pub is_waybill: bool,
 }
 
 impl ReceiptRow {
@@ -265,7 +269,7 @@ impl ReceiptRow {
 
     /// Decodes the row's `value`.
     pub fn decode(mut value: &[u8]) -> Result<Self, DecodeError> {
-        let [period, current, first_digest, previous, is_rejected] = decode_integers(&mut value)?;
+        let [period, current, first_digest, previous, flags] = decode_integers(&mut value)?;
         let mut digests = ReceiptDigests::default();
         digests
             .0
@@ -279,7 +283,9 @@ impl ReceiptRow {
             receipts: Counter { current, previous },
             digests,
             items: ReceiptItems(value.into()),
-            is_rejected: is_rejected != 0,
+            is_rejected: flags & 1 != 0,
+            has_repeated_goods: flags & 2 != 0,
+            is_waybill: flags & 4 != 0,
         })
     }
 
@@ -291,7 +297,9 @@ impl ReceiptRow {
             current,
             digests.first().map_or(0, |&digest| digest.into()),
             previous,
-            self.is_rejected.into(),
+            u64::from(self.is_rejected)
+                | u64::from(self.has_repeated_goods) << 1
+                | u64::from(self.is_waybill) << 2,
         ];
         let mut buffer = [0; 64];
         let length = encode_integers(

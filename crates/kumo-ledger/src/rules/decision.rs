@@ -409,13 +409,20 @@ impl Executor<'_> {
             }
             transit = Some((slot, shipment));
         }
+        let mut acknowledgment = None;
         if repost.sign > 0
             && self.has_rules_6()
             && self.is_excess_acknowledgment(movement, &operation.observed)
         {
-            repost.sign = 0;
+            acknowledgment = self.reduce_acknowledgment(movement, &operation.observed);
+            repost.sign = acknowledgment.is_some().into();
         }
-        self.post_losses(repost.target_id, movement, &operation.observed, repost.sign);
+        self.post_losses(
+            repost.target_id,
+            acknowledgment.as_ref().unwrap_or(movement),
+            &operation.observed,
+            repost.sign,
+        );
         if let Some((slot, shipment)) = transit {
             match repost.sign {
                 1 => self.post_shipment(slot, shipment.name, movement, operation, Some(repost)),

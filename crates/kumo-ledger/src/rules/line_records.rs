@@ -8,11 +8,13 @@ use kumo_view::Slot;
 
 use super::Executor;
 use super::decision::Repost;
+use crate::names::names_one_trip;
 use crate::operation::{
     Amendment, EARLIER_RULES_PERIOD, Line, Lines, Movement, MovementKind, Operation, Shipment,
 };
 use crate::rows::{
-    AmendedLine, DecisionRow, LastReceipt, LineRecord, RecountCauses, TransitLine, TransitRow,
+    AmendedLine, DecisionRow, LastAcceptance, LastReceipt, LineRecord, PreviousTrip, RecountCauses,
+    TransitLine, TransitRow,
 };
 use crate::tag;
 
@@ -42,12 +44,15 @@ impl Executor<'_> {
         operation: &Operation<'_>,
         repost: Option<Repost>,
     ) {
-        let postings = movement.transit_postings();
-        let records = self.post_transit(slot, name, operation.find_waybill(), postings);
+        let (postings, waybill) = (movement.transit_postings(), operation.find_waybill());
+        let records = self.post_transit(slot, name, waybill, postings);
+        if let Some(waybill) = waybill.filter(|&waybill| waybill != name && self.has_rules_6()) {
+            self.record_waybill(waybill, movement);
+        }
         let is_routine = records.is_empty()
             && repost.is_none()
             && !is_early_acceptance(operation)
-            && (movement.lines.iter()).all(|line| line.quantity >= line.expected);
+            && (movement.lines.iter()).all(|line| line.quantity == line.expected);
         if is_routine || !self.has_rules_6() {
             return;
         }
@@ -61,15 +66,24 @@ impl Executor<'_> {
             // An amendment of the conflict has stated what it expected.
             && (repost.is_none() || !self.is_operation_amended(id, target_index));
         let decided_index = repost.map(|repost| repost.target_index);
+        let is_dispatch = matches!(movement.kind, MovementKind::Dispatch(_));
+        let acceptances = movement.transit_postings().filter_map(|posting| {
+            let line_hash = posting.hash_names();
+            (records.iter().find(|record| record.line_hash == line_hash))?.acceptance
+        });
+        let has_missed_acceptance = is_dispatch
+            && LastAcceptance::combine_hashes(acceptances) != operation.get_acceptance_hash();
         self.update_line_records(
             slot,
             movement,
             &records,
             decided_index,
             &mut |this, index, line| {
-                if matches!(movement.kind, MovementKind::Dispatch(_)) {
-                    return this.record_dispatch(line, operation);
+                if is_dispatch {
+                    return this.record_dispatch(line, id, has_missed_acceptance);
                 }
+                line.record.has_corrected_part |=
+                    repost.is_some() && line.balance < line.posting.quantity;
                 let Line {
                     quantity, expected, ..
                 } = movement.lines[index];
@@ -111,8 +125,20 @@ impl Executor<'_> {
             &records,
             Some(repost.target_index),
             &mut |this, _, line| {
-                let acceptance = (std::mem::take(&mut line.record).receipt)
+                let record = std::mem::take(&mut line.record);
+                if !is_dispatch {
+                    line.record = LineRecord {
+                        receipt: None,
+                        acceptance: None,
+                        previous_trip: None,
+                        has_corrected_part: false,
+                        ..record
+                    };
+                }
+                let acceptance = (record.receipt)
                     .filter(|receipt| is_dispatch && receipt.ends_line() && line.balance < 0);
+                line.record.acceptance =
+                    acceptance.map(|receipt| LastAcceptance::new(receipt.id, false));
                 line.record.receipt = acceptance.map(|acceptance| LastReceipt {
                     missing_offer_count: acceptance.missing_offer_count + 1,
                     ..acceptance
@@ -160,39 +186,86 @@ impl Executor<'_> {
         let Line {
             quantity, expected, ..
         } = new.lines[0];
+        let (old_line, is_dispatch) = (old.lines[0], matches!(new.kind, MovementKind::Dispatch(_)));
+        // What the amendment has added to transit.
+        let change = match is_dispatch {
+            true => quantity as i64 - old_line.quantity as i64,
+            false => old_line.expected as i64 - expected as i64,
+        };
+        let stated_receipt = LastReceipt {
+            id,
+            indexes,
+            quantity,
+            expected,
+            stated_expected: Some(expected),
+            is_acceptance: operation.type_tag == tag::HANDOFF_ACCEPT,
+            missing_offer_count: 0,
+        };
+        let is_target = |receipt: &LastReceipt| (receipt.id, receipt.indexes) == (id, indexes);
+        let amend_line = |this: &mut Self, line: &mut PostedLine<'_>| {
+            let record = &mut line.record;
+            if is_dispatch {
+                if record.reduction == 0 {
+                    record.original_quantity = old_line.quantity;
+                }
+                record.reduction = record.reduction.saturating_add_signed(-change);
+                record.net_increase = record.net_increase.saturating_add(change);
+                return this.settle_line(line);
+            }
+            if amendment.expected.is_some() {
+                let has_later_part = record.receipt.is_some_and(|receipt| !is_target(&receipt));
+                if has_later_part || line.balance > 0 {
+                    record.reassigned_quantity =
+                        record.reassigned_quantity.saturating_add_signed(-change);
+                    record.net_increase = record.net_increase.saturating_add(change);
+                }
+                if has_later_part && change != 0 && line.balance == change {
+                    return this.settle_line(line);
+                }
+                record.receipt = Some(stated_receipt);
+                return;
+            }
+            let receipt = record.receipt.get_or_insert(stated_receipt);
+            if is_target(receipt) {
+                (receipt.quantity, receipt.expected) = (quantity, expected);
+                if receipt.is_acceptance && record.acceptance.is_none() {
+                    record.acceptance = Some(LastAcceptance::new(id, line.balance >= 0));
+                }
+                this.settle_line(line);
+            }
+        };
         self.update_line_records(
             slot,
             new,
             records,
             Some(indexes[0]),
             &mut |this, _, line| {
-                let record = &mut line.record;
-                if matches!(new.kind, MovementKind::Dispatch(_)) {
-                    if record.reduction == 0 {
-                        record.original_quantity = old.lines[0].quantity;
-                    }
-                    record.reduction = (record.reduction.saturating_add(old.lines[0].quantity))
-                        .saturating_sub(quantity);
-                    return this.settle_line(line);
-                }
-                let stated_receipt = LastReceipt {
-                    id,
-                    indexes,
-                    quantity,
-                    expected,
-                    stated_expected: Some(expected),
-                    is_acceptance: operation.type_tag == tag::HANDOFF_ACCEPT,
-                    missing_offer_count: 0,
+                let trip = line.record.previous_trip.filter(|trip| match is_dispatch {
+                    true => trip.next_dispatch_id != id,
+                    false => is_target(&trip.receipt),
+                });
+                let Some(trip) = trip else {
+                    return amend_line(this, line);
                 };
-                if amendment.expected.is_some() {
-                    record.receipt = Some(stated_receipt);
-                    return;
-                }
-                let receipt = record.receipt.get_or_insert(stated_receipt);
-                if (receipt.id, receipt.indexes) == (id, indexes) {
-                    (receipt.quantity, receipt.expected) = (quantity, expected);
-                    this.settle_line(line);
-                }
+                let balance = trip.balance.saturating_add(change);
+                let record = LineRecord {
+                    receipt: Some(trip.receipt),
+                    reduction: trip.reduction,
+                    ..LineRecord::default()
+                };
+                let mut trip_line = PostedLine {
+                    balance,
+                    record,
+                    ..*line
+                };
+                amend_line(this, &mut trip_line);
+                line.balance += trip_line.balance - balance;
+                line.record.previous_trip = Some(PreviousTrip {
+                    receipt: trip_line.record.receipt.unwrap_or(trip.receipt),
+                    reduction: trip_line.record.reduction,
+                    balance: trip_line.balance,
+                    ..trip
+                });
             },
         );
     }
@@ -247,7 +320,10 @@ impl Executor<'_> {
                     period,
                     ..line.record
                 };
-                records.insert(line_hash, record.trim_record(line.balance));
+                records.insert(
+                    line_hash,
+                    record.trim_record(line.balance, !names_one_trip(name)),
+                );
             }
         }
         let value = self.transaction.get(slot).unwrap_or_default().to_vec();
@@ -258,32 +334,52 @@ impl Executor<'_> {
         self.write_transit(slot, name, row);
     }
 
-    fn record_dispatch(&mut self, line: &mut PostedLine<'_>, operation: &Operation<'_>) {
+    /// `has_missed_acceptance` is set if the writer of the dispatch `id` saw other acceptances than its lines have.
+    fn record_dispatch(
+        &mut self,
+        line: &mut PostedLine<'_>,
+        id: EntryId,
+        has_missed_acceptance: bool,
+    ) {
         let (old_balance, quantity) = (
             line.balance - line.posting.quantity,
             line.posting.quantity as u64,
         );
-        let Some(mut receipt) = std::mem::take(&mut line.record)
-            .receipt
-            .filter(|_| old_balance <= 0)
-        else {
-            line.record.has_several_dispatches = old_balance > 0;
-            return;
-        };
-        if receipt.missing_offer_count > 0 || (old_balance < 0 && !receipt.ends_line()) {
-            receipt.missing_offer_count = receipt.missing_offer_count.saturating_sub(1);
-            line.record.receipt = Some(receipt);
-            return self.settle_line(line);
-        }
-        // The acceptance has booked the loss of one dispatch. It may belong to this one, or to a third that finds no record.
-        if receipt.is_acceptance
-            && receipt.compute_loss() > 0
-            && !operation.follows_short_acceptance()
-        {
-            self.flag_stock(line.posting.stock_keys()[1], RecountCauses::STRAY_RECEIPT);
-            if quantity == receipt.quantity {
-                self.amend_expected(line, &mut receipt, quantity);
+        let record = std::mem::take(&mut line.record);
+        line.record.acceptance = record.acceptance.map(|acceptance| LastAcceptance {
+            has_dispatch: true,
+            ..acceptance
+        });
+        line.record.has_several_dispatches = old_balance > 0;
+        // The acceptance has taken the goods of one dispatch, and may belong to this one.
+        let is_ambiguous = has_missed_acceptance
+            && record
+                .acceptance
+                .is_some_and(|acceptance| acceptance.has_dispatch);
+        match record.receipt.filter(|_| old_balance <= 0) {
+            Some(mut receipt)
+                if receipt.missing_offer_count > 0 || (old_balance < 0 && !receipt.ends_line()) =>
+            {
+                receipt.missing_offer_count = receipt.missing_offer_count.saturating_sub(1);
+                line.record.receipt = Some(receipt);
+                self.settle_line(line);
             }
+            Some(mut receipt) if receipt.compute_loss() > 0 => {
+                if is_ambiguous && receipt.is_acceptance && quantity == receipt.quantity {
+                    self.amend_expected(line, &mut receipt, quantity);
+                } else if old_balance == 0 {
+                    line.record.previous_trip = Some(PreviousTrip {
+                        next_dispatch_id: id,
+                        receipt,
+                        reduction: record.reduction,
+                        balance: 0,
+                    });
+                }
+            }
+            _ => {}
+        }
+        if is_ambiguous && (line.balance > 0 || line.record.receipt.is_none()) {
+            self.flag_stock(line.posting.stock_keys()[1], RecountCauses::STRAY_RECEIPT);
         }
     }
 
@@ -295,7 +391,7 @@ impl Executor<'_> {
         follows_early_acceptance: bool,
     ) {
         let old_balance = line.balance - line.posting.quantity;
-        let mut missing_offer_count = (old_balance == 0).then_some(0);
+        let mut missing_offer_count = (old_balance <= 0).then_some(0);
         if let Some(mut previous) = line.record.receipt.filter(LastReceipt::ends_line) {
             if previous.missing_offer_count > 0 {
                 missing_offer_count = Some(previous.missing_offer_count);
@@ -308,9 +404,20 @@ impl Executor<'_> {
                 self.amend_expected(line, &mut previous, quantity);
             }
         }
+        let is_short_acceptance = receipt.is_acceptance && receipt.compute_loss() > 0;
+        if receipt.ends_line() || is_short_acceptance {
+            let has_dispatch = old_balance > 0
+                || (old_balance < 0
+                    && line
+                        .record
+                        .acceptance
+                        .is_some_and(|acceptance| acceptance.has_dispatch));
+            line.record.acceptance = Some(LastAcceptance::new(receipt.id, has_dispatch));
+        }
         if line.record.has_several_dispatches {
+            let may_be_short = receipt.ends_line() && line.balance > 0;
             receipt.stated_expected = Some(receipt.expected);
-            if receipt.is_acceptance && receipt.compute_loss() > 0 {
+            if is_short_acceptance || may_be_short {
                 self.flag_stock(line.posting.stock_keys()[1], RecountCauses::STRAY_RECEIPT);
             }
         }
@@ -326,10 +433,20 @@ impl Executor<'_> {
         let Some(mut receipt) = line.record.receipt else {
             return;
         };
+        // Without that increase, the receipt would have ended the line with excess goods.
+        if line.balance > 0
+            && line.balance == line.record.net_increase
+            && receipt.quantity > receipt.expected
+            && !receipt.ends_line()
+        {
+            receipt.stated_expected = Some(receipt.expected.saturating_add_signed(line.balance));
+            line.record.net_increase = 0;
+        }
+        let max_reduction = (line.record.reduction).saturating_add(line.record.reassigned_quantity);
         let max_expected = receipt.stated_expected.unwrap_or(crate::MAX_QUANTITY);
         let expected = receipt.expected.saturating_add_signed(line.balance);
         // Otherwise the receipt is early, and its dispatch will cover it.
-        if receipt.ends_line() || expected.saturating_add(line.record.reduction) >= max_expected {
+        if receipt.ends_line() || expected.saturating_add(max_reduction) >= max_expected {
             let min_expected = receipt.quantity.min(receipt.expected);
             if line.balance > 0 {
                 receipt.missing_offer_count = 0;

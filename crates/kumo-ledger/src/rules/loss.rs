@@ -48,6 +48,22 @@ impl Executor<'_> {
             })
     }
 
+    /// Returns the excess acknowledgment `movement` with what remains of its loss, if an amendment has reduced that.
+    pub(super) fn reduce_acknowledgment<'a>(
+        &mut self,
+        movement: &Movement<'a>,
+        observed: &Observed,
+    ) -> Option<Movement<'a>> {
+        let receipts = find_observed_receipts(movement, observed)?;
+        let (key, _) = movement
+            .loss_postings(self.context.rules_version())
+            .next()?;
+        let loss = self.read_loss_parts(key).1.find_only_loss(receipts)? as u64;
+        let mut movement = movement.clone();
+        (movement.lines[0].quantity, movement.lines[0].expected) = (loss, loss);
+        Some(movement)
+    }
+
     /// Adds `sign` times the loss postings of `movement`, which the entry `id` records with `observed`.
     pub(super) fn post_losses(
         &mut self,

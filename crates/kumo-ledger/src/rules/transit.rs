@@ -64,7 +64,9 @@ impl Executor<'_> {
                 }
             }
             // The writer could not rule out a repetition. The dispatch does, whenever it is ordered.
-            if causes.contains(RecountCauses::STRAY_RECEIPT) {
+            if causes.contains(RecountCauses::STRAY_RECEIPT)
+                || (row.is_waybill && row.period >= self.period - 1)
+            {
                 causes -= RecountCauses::STRAY_RECEIPT;
                 if transit_slot.is_some_and(|slot| !self.is_in_transit(slot, movement)) {
                     self.mark_route(movement);
@@ -162,16 +164,44 @@ impl Executor<'_> {
         }
     }
 
+    /// Returns the receipt row in `slot` as that of the current period.
+    #[inline]
+    fn advance_receipts(&mut self, slot: Slot) -> ReceiptRow {
+        let mut row = self.read_receipts(slot);
+        let is_recent = row.period >= self.period - 1;
+        ReceiptRow {
+            period: self.period,
+            receipts: row.receipts.advance(self.period - row.period),
+            items: std::mem::take(&mut row.items),
+            is_rejected: row.is_rejected && is_recent,
+            has_repeated_goods: row.has_repeated_goods && is_recent,
+            is_waybill: row.is_waybill && is_recent,
+            digests: self.get_digests(row),
+        }
+    }
+
+    /// An early receipt that is named by the `waybill` of `dispatch` may repeat its receipt, whichever is ordered first.
+    pub(super) fn record_waybill(&mut self, waybill: &[u8], dispatch: &Movement<'_>) {
+        let Some(shipment) = dispatch.shipment() else {
+            return;
+        };
+        let slot = (self.transaction).resolve_key(&ReceiptRow::encode_key(waybill, shipment.to));
+        let mut row = self.advance_receipts(slot);
+        row.is_waybill = true;
+        self.transaction.put(slot, &row.encode());
+        if let Some((slot, _)) = self.copy_transit(waybill)
+            && (self.read_transit(slot).lines.iter())
+                .any(|line| line.quantity < 0 && line.to == shipment.to)
+        {
+            self.mark_route(dispatch);
+        }
+    }
+
     /// Adds a receipt to the counter in `slot`. Without `lines`, it may have any item.
     fn count_receipt(&mut self, slot: Slot, digests: &ReceiptDigests, lines: &[Line<'_>]) {
-        let mut old_row = self.read_receipts(slot);
-        let mut row = ReceiptRow {
-            period: self.period,
-            receipts: old_row.receipts.advance(self.period - old_row.period),
-            items: std::mem::take(&mut old_row.items),
-            digests: self.get_digests(old_row),
-            is_rejected: self.is_rejected(),
-        };
+        let mut row = self.advance_receipts(slot);
+        row.is_rejected = self.is_rejected();
+        row.has_repeated_goods |= self.has_rules_6() && row.digests.intersects(digests);
         row.digests.insert_all(digests, self.has_rules_6());
         row.receipts.current += 1;
         if self.has_rules_6() {

@@ -154,3 +154,56 @@ fn known_issue_the_reversal_of_an_acknowledged_loss_of_rules_5_takes_another_of_
         "the reversal takes the other loss"
     );
 }
+
+#[test]
+fn loss_of_rules_5_is_withdrawn_after_it_has_grown() {
+    let mut view = View::with_version(5).with_stock(1000);
+    let [_, receipt] = lose_rice(&mut view, "A", 10);
+    view.raise_rules();
+    lose_rice(&mut view, "B", 7);
+    for quantity in [85, 100] {
+        view.write("ana", build_amendment(&receipt, "quantity", quantity));
+    }
+    assert_eq!(view.get_loss(), Some(7));
+}
+
+/// Withdraws an acknowledged loss after `loss_count` further losses of 1, and returns the row.
+fn withdraw_old_loss(loss_count: i64) -> Option<i64> {
+    let mut view = View::new().with_stock(100_000);
+    let [_, receipt] = lose_rice(&mut view, "A", 10);
+    view.write("ana", build_acknowledgment(10));
+    for index in 0..loss_count {
+        lose_rice(&mut view, &format!("B{index}"), 1);
+    }
+    view.write("ana", build_amendment(&receipt, "quantity", 100));
+    view.get_loss()
+}
+
+#[test]
+fn withdrawal_of_an_acknowledged_loss_leaves_512_open_ones() {
+    assert_eq!(withdraw_old_loss(512), Some(512));
+}
+
+#[test]
+#[should_panic(expected = "the withdrawal takes other losses")]
+fn known_issue_a_withdrawal_takes_the_oldest_of_more_than_512_open_losses() {
+    assert_eq!(
+        withdraw_old_loss(520),
+        Some(520),
+        "the withdrawal takes other losses"
+    );
+}
+
+#[test]
+fn correction_of_an_acknowledgment_covers_what_remains_of_its_only_loss() {
+    let mut view = View::new().with_stock(1000);
+    let [dispatch, _] = lose_rice(&mut view, "A", 15);
+    let acknowledgment = view.write_offline("bo", build_acknowledgment(15));
+    view.write("ana", build_amendment(&dispatch, "quantity", 90));
+    lose_rice(&mut view, "B", 7);
+    assert_eq!(view.merge(&acknowledgment), "insufficient_stock");
+    view.write("ana", build_decision("conflict.correct", &acknowledgment));
+    assert_eq!(view.get_loss(), Some(7));
+    view.write("ana", build_decision("entry.reverse", &acknowledgment));
+    assert_eq!(view.get_loss(), Some(12));
+}

@@ -52,7 +52,7 @@ fn shipment_of_the_most_lines_arrives() {
         "bo",
         build_shipment("receive", json!({"site": "south", "lines": lines})),
     );
-    assert_eq!(view.list_tables(), format!("R{}", "s".repeat(2000)));
+    assert_eq!(view.list_tables(), format!("RR{}", "s".repeat(2000)));
     assert_eq!(
         view.get_row(["south", &format!("{:0>128}", 999), &"L".repeat(128)])
             .balance,

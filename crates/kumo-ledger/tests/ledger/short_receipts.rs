@@ -263,15 +263,163 @@ fn correction_before_the_dispatch_posts_another_part_and_omits_a_repetition() {
 }
 
 #[test]
+fn corrections_before_the_dispatch_post_three_parts_and_omit_a_repetition() {
+    assert_eq!(correct_early_parts([(50, 50), (30, 30), (20, 19)]), 99);
+    assert_eq!(correct_early_parts([(50, 50), (30, 30), (30, 30)]), 80);
+    assert_eq!(correct_early_parts([(50, 50), (30, 30), (50, 49)]), 80);
+}
+
+#[test]
 #[should_panic(expected = "a part is omitted")]
-fn known_issue_a_correction_before_the_dispatch_omits_the_third_part() {
+fn known_issue_a_correction_before_the_dispatch_omits_a_part_that_expected_the_same() {
+    assert_eq!(
+        correct_early_parts([(50, 50), (50, 48)]),
+        98,
+        "a part is omitted"
+    );
+}
+
+/// Merges concurrent early receipts, which have `figures`, and corrects their conflicts. Returns the balance.
+fn correct_early_parts<const N: usize>(figures: [(u64, u64); N]) -> i64 {
     let mut view = View::new();
-    let parts = [50, 30, 20]
-        .map(|quantity| view.write_offline("bo", build_receipt("rice", quantity, quantity)));
+    let parts = figures.map(|(expected, quantity)| {
+        view.write_offline("bo", build_receipt("rice", expected, quantity))
+    });
     parts.iter().for_each(|part| _ = view.merge(part));
     for part in &parts[1..] {
         view.write("ana", build_decision("conflict.correct", part));
     }
     assert!(view.get_row(["south", "rice", ""]).needs_recount());
-    assert_eq!(view.get_state("south").0, 100, "a part is omitted");
+    view.get_state("south").0
+}
+
+#[test]
+fn dispatch_that_missed_an_early_acceptance_of_another_trip_flags_its_row() {
+    for (first_quantity, has_previous_week) in [(20, false), (10, false), (20, true)] {
+        let mut view = View::new().with_stock(200);
+        if has_previous_week {
+            view.write("bo", build_acceptance(7));
+            view.write("ana", build_offer(7));
+        }
+        let offers =
+            [first_quantity, 30].map(|quantity| view.write_offline("ana", build_offer(quantity)));
+        view.write("bo", build_acceptance(20));
+        assert_eq!(offers.map(|offer| view.merge(&offer)), [APPLIED; 2]);
+        assert_eq!(view.get_state("south").1, RecountCauses::STRAY_RECEIPT);
+    }
+}
+
+#[test]
+fn early_acceptance_after_an_early_part_ends_its_line_in_each_order() {
+    let view = View::new().with_stock(100);
+    let mut device = view.clone();
+    let receipts =
+        [build_receipt("rice", 70, 70), build_acceptance(27)].map(|json| device.write("bo", json));
+    let offer = view.write_offline("ana", build_offer(100));
+    for view in merge_in_each_order(&view, &receipts, &[offer]) {
+        assert_eq!(get_accounts(&view), (vec![], Some(3)));
+    }
+}
+
+#[test]
+fn last_part_expects_less_after_a_concurrent_amendment_of_the_first() {
+    let mut view = View::new().with_stock(100);
+    view.write("ana", build_dispatch(&[("rice", 100)]));
+    let part = view.write("bo", build_receipt("rice", 6, 6));
+    let amendment = merge_objects(build_amendment(&part, 60), json!({"expected": 60}));
+    let [amendment, last_part] =
+        [amendment, build_receipt("rice", 94, 39)].map(|json| view.write_offline("bo", json));
+    for view in merge_in_each_order(&view, &[amendment], &[last_part]) {
+        assert_eq!(get_accounts(&view), (vec![], Some(1)));
+    }
+}
+
+#[test]
+fn receipt_that_replaces_a_reversed_one_follows_a_reduced_dispatch() {
+    let mut view = View::new().with_stock(100);
+    let dispatch = view.write("ana", build_dispatch(&[("rice", 100)]));
+    let mut device = view.clone();
+    let receipt = device.write("bo", build_receipt("rice", 100, 9));
+    let [reversal, replacement] = [
+        build_decision("entry.reverse", &receipt),
+        build_receipt("rice", 100, 90),
+    ]
+    .map(|json| device.write("bo", json));
+    let amendment = view.write_offline("ana", build_amendment(&dispatch, 90));
+    for view in merge_in_each_order(&view, &[receipt, reversal, replacement], &[amendment]) {
+        assert_eq!(get_accounts(&view), (vec![], None));
+    }
+}
+
+#[test]
+fn late_amendment_of_a_dispatch_changes_only_its_own_trip() {
+    let mut view = View::new().with_stock(200);
+    let dispatch = view.write("ana", build_dispatch(&[("rice", 100)]));
+    let amendment = view.write_offline("cy", build_amendment(&dispatch, 90));
+    let mut device = view.clone();
+    let entries = [
+        build_receipt("rice", 100, 88),
+        build_dispatch(&[("rice", 50)]),
+        build_receipt("rice", 50, 45),
+    ]
+    .map(|json| device.write("bo", json));
+    for (entry_count, expected) in [(2, (vec![50], Some(2))), (3, (vec![], Some(7)))] {
+        for view in merge_in_each_order(
+            &view,
+            &entries[..entry_count],
+            std::slice::from_ref(&amendment),
+        ) {
+            assert_eq!(get_accounts(&view), expected);
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "the third trip is reduced")]
+fn known_issue_an_amendment_that_merges_two_trips_later_reduces_the_open_one() {
+    let mut view = View::new().with_stock(200);
+    let dispatch = view.write("ana", build_dispatch(&[("rice", 100)]));
+    let amendment = view.write_offline("cy", build_amendment(&dispatch, 90));
+    view.write("bo", build_receipt("rice", 100, 90));
+    view.write("ana", build_dispatch(&[("rice", 20)]));
+    view.write("bo", build_receipt("rice", 20, 20));
+    view.write("ana", build_dispatch(&[("rice", 50)]));
+    view.merge(&amendment);
+    assert_eq!(view.list_transit("S"), [50], "the third trip is reduced");
+}
+
+#[test]
+fn receipt_with_excess_goods_follows_an_increased_dispatch() {
+    let mut view = View::new().with_stock(100);
+    let dispatch = view.write("ana", build_dispatch(&[("rice", 10)]));
+    let amendment = view.write_offline("ana", build_amendment(&dispatch, 100));
+    let receipt = view.write_offline("bo", build_receipt("rice", 10, 98));
+    for view in merge_in_each_order(&view, &[amendment], &[receipt]) {
+        assert_eq!(get_accounts(&view), (vec![], Some(2)));
+    }
+}
+
+#[test]
+fn last_part_expects_more_after_a_reduction_of_the_first() {
+    let mut view = View::new().with_stock(100);
+    view.write("ana", build_dispatch(&[("rice", 100)]));
+    let part = view.write("bo", build_receipt("rice", 80, 80));
+    let amendment = merge_objects(build_amendment(&part, 60), json!({"expected": 60}));
+    let [amendment, last_part] =
+        [amendment, build_receipt("rice", 20, 38)].map(|json| view.write_offline("bo", json));
+    for view in merge_in_each_order(&view, &[amendment], &[last_part]) {
+        assert_eq!(get_accounts(&view), (vec![], Some(2)));
+    }
+}
+
+#[test]
+fn early_receipt_that_is_named_by_the_waybill_of_a_received_shipment_flags_its_row() {
+    let view = View::new().with_stock(100);
+    let early_receipt = view.write_offline("cy", build_handoff("accept", "WB-1", 15));
+    let dispatch = merge_objects(build_dispatch(&[("rice", 15)]), json!({"waybill": "WB-1"}));
+    let mut device = view.clone();
+    let entries = [dispatch, build_receipt("rice", 15, 15)].map(|json| device.write("ana", json));
+    for view in merge_in_each_order(&view, &entries, &[early_receipt]) {
+        assert!(view.get_row(["south", "rice", ""]).needs_recount());
+    }
 }

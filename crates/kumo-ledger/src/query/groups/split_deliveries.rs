@@ -10,7 +10,7 @@ use serde_json::{Value, json};
 use crate::audit::LedgerHistory;
 use crate::operation::{Action, Line, Movement, MovementKind, Target};
 use crate::query::convert_text;
-use crate::rows::{DecisionRow, Table, TransitRow, decode_record};
+use crate::rows::{DecisionRow, LossParts, Table, TransitRow, decode_record};
 use crate::tag;
 
 /// Returns the value of a key after the earlier corrections of the group.
@@ -110,7 +110,12 @@ fn compute_deficits(
         let deficit = (line.expected as i64 - transit.get_quantity(&posting)).max(0) as u64;
         let value = read_row(&Table::Loss.encode_key(&line.get_key(shipment.to).names()));
         let loss: Option<i64> = value.as_deref().map(decode_record).transpose()?;
-        if deficit > compute_loss(line) + loss.unwrap_or(0).max(0) as u64 {
+        let value = read_row(&Table::LossParts.encode_key(&line.get_key(shipment.to).names()));
+        let parts: Option<LossParts> = value.as_deref().map(decode_record).transpose()?;
+        let acknowledged_loss = parts.map_or(0, |parts| parts.sum_acknowledged_parts());
+        if deficit
+            > compute_loss(line) + loss.unwrap_or(0).max(0).saturating_add(acknowledged_loss) as u64
+        {
             return Ok(None);
         }
         deficits.push(deficit);

@@ -266,10 +266,8 @@ fn an_omitted_delivery_flags_the_source_of_a_false_return() {
 }
 
 #[test]
-#[should_panic(expected = "transit:")]
-fn known_issue_a_short_early_acceptance_that_equals_another_open_trip_leaves_its_loss_in_transit() {
-    let mut world = World::new(3_016_053_421, None);
-    world.run_history(&Default::default()).unwrap();
+fn a_short_early_acceptance_that_another_open_trip_covers_is_right_or_flagged() {
+    crate::check_seeds([3_016_053_421, 3_016_070_396, 3_016_072_414].into_iter());
 }
 
 #[test]
