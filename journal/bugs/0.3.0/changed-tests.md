@@ -72,3 +72,34 @@ Eight changes were weaker at first, and six are restored. The `T` rows say wheth
 
 Another model read the changes from 1af50e1f to 94a7c95f. One is **weaker**: `record_escrow_check.py` excuses `not_owner` for a writer that lost its
 role before the entry's position, which the README lists, but requires neither a takeover nor the row's flag. The others are as strict or stricter.
+
+## Since f08ab6ee
+
+A model that wrote none of these changes reviewed them, up to commit 0c78b96d. It read the diffs, including those of tests that were added and then
+changed. It built nothing, and ran one script. Of 21 groups, 3 are weaker in part, 11 are as strict and 7 are stricter. The repairs are neither applied nor tested.
+
+Of the three earlier weaker changes, the postponed waiver and the `not_owner` excuse are restored. `is_ambiguous` is only partly restored.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| Goods model: `has_flagged_acceptance` | It replaces `is_ambiguous`, and requires a flag or an early receipt. | WEAKER in part: it is stricter for trips that are open at once, but now also excuses consecutive trips of one name, which were compared. The flag or early receipt may belong to any shipment of the row. Repair: restore `are_open_at_once`, and require it in `is_other_trip`, unless the acceptance's writer had not seen `truck.dispatch` (seed 3,005,008,649). Replace `early_receipt_count > 0` by a negative line for the route and item in the transit row of `truck.name`. |
+| `write_lock.rs` | One test replaces the test of a divided request and its expected failure ([K79](K79.md)). | WEAKER in part: a write may wait for 1,200 executions instead of 800, which is the recorded cost of the fix. The old test required the bug. But the request also shrank from 4,000 entries to 600, so the workload of the expected failure no longer runs. Repair: run the test for each of `[3 * STEP_ENTRY_COUNT, MERGED_ENTRY_COUNT]`, as both `request_length` and `write_interval`. |
+| `range_waivers.rs`: `the_status_never_advises_to_keep_an_index_that_is_waived` | It isolates the device after its first placeholder (d24c46ef). | WEAKER in part: it reaches the faulty state, but compares the advice once instead of at every step. Repair: put the deleted `run_until` back after `heal_network`. |
+| Simulator: `saved_changes` (43a56b90) | An own membership change is also known once it is confirmed. | AS STRICT: the checker was wrong. It knew such a change while stored and once acknowledged, but not in between. The excuse still needs an own entry, and an open fork or lost data. `seeds.rs` lacks the seed, 2000740003025 with `--no-plan`. |
+| `merged_share_is_spent_twice_after_wipe.py` | The setup repeats for up to 180 s, on status 409 or a flag. | AS STRICT: the first issue must still be guaranteed, and the final check is unchanged. A merged share that stays spendable is spent at the first attempt. The script still finds a double spend on 0.3.0, but so does its control, so that run does not isolate this bug. |
+| Console `support.js` | Timeouts of up to 2 s expire only while a node is paused. | AS STRICT: no assertion changed, and tests with a paused node still reach the fallback. The one stalled stock lookup, in `safeguards.test.js`, does not need it. The tests no longer limit a response to 1 or 2 s, which none had asserted. |
+| Console `browser_clocks.test.js` | The case of +400 days has two hubs ([console7](console7.md)). | AS STRICT: same assertions. With one hub, a fast device equals a slow hub. A new test has exact assertions for that case, and the next row keeps its expected failure. |
+| `only_hub_does_not_decide_expiry.py` | Its second check needs `--fast`. | AS STRICT: both checks run. The first is a fixed case, and the second an open one that the README lists. That bug is not fixed. |
+| Console `lots.test.js`, `app.test.js` | The count follows its receipt, and a new question is accepted. | AS STRICT: same assertions. |
+| Simulator `restart.rs`, `retries.rs` | The expected failures of K57 and K30 pass, and a log of an earlier release has no mark. | AS STRICT: no offline node can have the digest of a lost checkpoint. The test requires instead that both writes are confirmed. It restarts the node once more. |
+| `shipments.rs` | Two lists of tables have one more row. | AS STRICT: both are equalities, and the transit row must still be collected. |
+| `issued_keys.rs`, `reversals.rs`, `known_losses.rs` | Setups wait for a quantity, or write larger values. | AS STRICT: same final assertions. |
+| Other fault scripts | They have new options and checks, and a lint fix. | AS STRICT: each default run keeps its trigger and its checks. |
+| `.ci/run`, fixtures and helpers | A failed step's output is repeated. There are new fields. | AS STRICT |
+| Promise check: `COUNTED_CLAIM` | It replaces `OWNER_CLAIM` after another member's concurrent count. | STRICTER: it is a subset of the old excuse, and never covers a guaranteed issue. It does not compare the deduction with the shortage. `ledger.md`, which the label cites, only implies the case. |
+| Promise check: `not_owner`, and the model | The excuse needs a missed revocation, a missed takeover, and a flag or a later count. | STRICTER: restored. The model follows rules 6. |
+| Simulator `stalls.rs` | The postponed waiver is deleted. | STRICTER: restored, with a scripted scenario. |
+| Escrow model | Fewer actions are excluded during a protection. | STRICTER |
+| Expected failures in the ledger tests, `retired_logs.rs` and `first_protocol.rs` | They pass, and narrower ones show what remains. | STRICTER |
+| Other console tests and workbook tests | `todo` marks are removed, and there are more cases. | STRICTER |
+| `cases.toml` | Open cases became fixed, and others are new. | STRICTER: no case is gone. The scripts in `merges`, `parts` and `shares` are not listed yet. |
