@@ -1,12 +1,14 @@
-# K47: damage to both copies of a block of retired logs ends the hub's process (open)
+# K47: damage to both copies of a block of retired logs ends the hub's process
 
-- **Found by:** the simulator, with seed 422015034 and `--periods` on release 0.3.0.
-- **Cause:** a lookup in the table of logs has no error result. Without the state, the hub could confirm a log's entries twice, so it panics.
-- **What holds:** it removes the file first, and the next start recovers the logs from the history. `deploy/kumo.service` restarts it. No data is lost.
-- **No fix was built.** About 130 call sites on several threads would need an error path, and a stopped storage needs a restart too. Recovering inside the
-  lookup would read the whole history on the core thread.
-  It would also stall the hub for longer than a restart, whose scan runs in the background. A second review reached the same result by reading.
-- **Tests:** `known_issue_damage_to_both_copies_of_a_block_ends_the_process`, and for the recovery
-  `the_logs_of_an_unreadable_archive_are_unknown_until_the_history_is_scanned`. The simulator still reports the panic as a failure.
-- **One fault suffices:** both copies are in one file, so truncating it under a running hub destroys both, as in seed 750004014 with `--periods --aged`.
-  A second file would limit this to damage of two files. That was not attempted.
+- **Found by:** the simulator, with seed 422015034 and `--periods` on release 0.3.0, and with 750004014 and `--periods --aged`.
+- **State:** Fixed for damage to one file. Open for damage to the same block in two files.
+- **Cause:** both copies were in one file, so one truncation under a running hub destroyed both. A lookup in the table of logs has no error result.
+  Without the state, the hub could confirm a log's entries twice, so it panics.
+- **Fix:** the second copy is the file `ID.mirror`. Each read checks both files and repairs a damaged frame, and a start completes a missing or short file.
+  The frames and their version are unchanged, so the directory needs no new version. An archive of 0.3.0 gets its mirror at the first start.
+- **Cost:** a block is read twice, and a new archive needs two more fsyncs. An archive of 0.3.0 keeps its inner copy, so it takes half as much space again.
+- **What remains:** if both files are damaged, the hub removes them and ends. The next start recovers the logs from the history, and `deploy/kumo.service`
+  restarts it. No data is lost. About 130 call sites on several threads would need an error path, and a stopped storage needs a restart too. Recovering inside the
+  lookup would read the whole history on the core thread, and stall the hub for longer than a restart, whose scan runs in the background.
+- **Tests:** `a_running_hub_repairs_each_truncated_file_of_an_archive_from_the_other` and `a_start_replaces_a_missing_or_truncated_file_of_an_archive`, which failed first,
+  `a_damaged_archive_of_release_0_3_0_opens_whole_and_gets_a_mirror`, and `known_issue_damage_to_both_files_of_an_archive_ends_the_process`.

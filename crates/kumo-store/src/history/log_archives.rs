@@ -6,7 +6,7 @@ use std::sync::Arc;
 use kumo_chain::{ChainState, LogArchive, LogScan, LogState};
 use kumo_log::{LogId, codec};
 
-use super::log_archive::{ArchiveFile, DIRECTORY, format_path};
+use super::log_archive::{ArchiveFile, DIRECTORY, parse_path, remove_files};
 use super::{History, HistoryReader};
 use crate::error::{IoContext, StoreError};
 use crate::fs::FileSystem;
@@ -21,25 +21,23 @@ pub(super) struct LogArchives(BTreeMap<u128, Arc<dyn LogArchive>>);
 impl LogArchives {
     /// Opens every archive, and removes the files that are damaged or were never completed.
     pub fn open(file_system: &Arc<dyn FileSystem>) -> Result<Self, StoreError> {
-        let mut archives = Self::default();
+        let (mut archives, mut ids) = (Self::default(), BTreeSet::new());
         for entry in (file_system.list_directory(DIRECTORY)).context("list", DIRECTORY)? {
             let path = format!("{DIRECTORY}/{}", entry.name);
-            let id = u128::from_str_radix(&entry.name, 16).ok();
-            match id
-                .filter(|id| format_path(*id) == path)
-                .map(|id| ArchiveFile::open(file_system, id))
-            {
-                Some(Ok(archive)) => {
-                    archives.0.insert(archive.get_id(), Arc::new(archive));
-                    continue;
-                }
-                Some(Err(error @ StoreError::Damaged { .. })) => {
-                    tracing::warn!("{error}; its logs are recovered from the history")
-                }
-                Some(Err(error)) => return Err(error),
-                None => {}
+            match parse_path(&path) {
+                Some(id) => _ = ids.insert(id),
+                None => file_system.remove_file(&path).context("remove", &path)?,
             }
-            file_system.remove_file(&path).context("remove", &path)?;
+        }
+        for id in ids {
+            match ArchiveFile::open(file_system, id) {
+                Ok(archive) => _ = archives.0.insert(id, Arc::new(archive)),
+                Err(error @ StoreError::Damaged { .. }) => {
+                    tracing::warn!("{error}; its logs are recovered from the history");
+                    remove_files(&**file_system, id)?;
+                }
+                Err(error) => return Err(error),
+            }
         }
         Ok(archives)
     }
@@ -53,8 +51,7 @@ impl LogArchives {
         let used_ids =
             BTreeSet::from_iter(chain.into_iter().flat_map(ChainState::iter_archive_ids));
         for (id, _) in self.0.extract_if(.., |id, _| !used_ids.contains(id)) {
-            let path = format_path(id);
-            file_system.remove_file(&path).context("remove", &path)?;
+            remove_files(file_system, id)?;
         }
         Ok(())
     }

@@ -12,6 +12,7 @@ use rand_chacha::ChaCha8Rng;
 use crate::fixture::{FIXTURE, list_paths, open_storage};
 
 const DIRECTORY: &str = "retired-logs/";
+const MIRROR_SUFFIX: &str = ".mirror";
 const CHECKPOINT_COUNT: usize = 24;
 const NEW_LOGS_PER_CHECKPOINT: usize = 40;
 const GENERATION_LOG_COUNT: usize = 2 * NEW_LOGS_PER_CHECKPOINT;
@@ -129,6 +130,19 @@ fn create_hub(checkpoint_count: usize, writes_archives: bool) -> (MemoryFileSyst
     (disk, storage)
 }
 
+/// The path and length of each archive's first file.
+fn list_archives(disk: &MemoryFileSystem) -> Vec<(String, u64)> {
+    let mut paths = list_paths(disk, DIRECTORY);
+    paths.retain(|(path, _)| !path.ends_with(MIRROR_SUFFIX));
+    paths
+}
+
+/// The paths of both files of one archive, and their length.
+fn find_archive_files(disk: &MemoryFileSystem) -> ([String; 2], u64) {
+    let (path, length) = list_archives(disk).remove(0);
+    ([path.clone(), path + MIRROR_SUFFIX], length)
+}
+
 #[track_caller]
 fn assert_exact_table(chain: &ChainState) {
     let expected = &CHAINS[chain.checkpoint_count() as usize - 1].1;
@@ -192,7 +206,7 @@ fn a_power_loss_at_any_step_of_archiving_a_whole_table_loses_no_log() {
         let mut storage = open_storage(&disk);
         assert_exact_table(storage.chain().unwrap());
         archive_logs(&mut storage).unwrap();
-        assert_eq!(list_paths(&disk, DIRECTORY).len(), 1, "seed {seed}");
+        assert_eq!(list_paths(&disk, DIRECTORY).len(), 2, "seed {seed}");
         if result.is_ok() {
             return assert!(seed > 20);
         }
@@ -202,19 +216,58 @@ fn a_power_loss_at_any_step_of_archiving_a_whole_table_loses_no_log() {
 #[test]
 fn damage_to_one_copy_of_an_archive_changes_no_state() {
     let (original, _) = create_hub(8, true);
-    let (path, length) = list_paths(&original, DIRECTORY).remove(0);
+    let (paths, length) = find_archive_files(&original);
     for offset in (0..length).step_by(450) {
-        let disk = original.copy_disk();
-        assert!(disk.flip_bit(&path, 8 * offset));
-        assert_exact_table(open_storage(&disk).chain().unwrap());
+        for path in &paths {
+            let disk = original.copy_disk();
+            assert!(disk.flip_bit(path, 8 * offset));
+            assert_exact_table(open_storage(&disk).chain().unwrap());
+        }
     }
+}
+
+#[test]
+fn a_running_hub_repairs_each_truncated_file_of_an_archive_from_the_other() {
+    let (disk, storage) = create_hub(CHECKPOINT_COUNT, true);
+    let (paths, length) = find_archive_files(&disk);
+    for remaining_length in [0, length / 2] {
+        for path in &paths {
+            disk.truncate_file(path, Some(remaining_length));
+            assert_exact_table(storage.chain().unwrap());
+        }
+    }
+}
+
+#[test]
+fn a_start_replaces_a_missing_or_truncated_file_of_an_archive() {
+    let (disk, _) = create_hub(CHECKPOINT_COUNT, true);
+    let (paths, length) = find_archive_files(&disk);
+    for remaining_length in [None, Some(0), Some(length / 2)] {
+        for path in &paths {
+            disk.truncate_file(path, remaining_length);
+            drop(open_storage(&disk));
+            disk.lose_power(&mut ChaCha8Rng::seed_from_u64(0));
+        }
+    }
+    assert_exact_table(open_storage(&disk).chain().unwrap());
+}
+
+#[test]
+fn a_full_disk_keeps_an_archive_that_has_only_one_file() {
+    let (disk, _) = create_hub(CHECKPOINT_COUNT, true);
+    let ([_, mirror_path], _) = find_archive_files(&disk);
+    disk.truncate_file(&mirror_path, None);
+    disk.set_free_bytes(Some(0));
+    assert_exact_table(open_storage(&disk).chain().unwrap());
 }
 
 #[test]
 fn the_logs_of_an_unreadable_archive_are_unknown_until_the_history_is_scanned() {
     let (disk, storage) = create_hub(CHECKPOINT_COUNT, true);
-    let (path, length) = list_paths(&disk, DIRECTORY).remove(0);
-    disk.set_unreadable_range(&path, 0..length);
+    let (paths, length) = find_archive_files(&disk);
+    for path in paths {
+        disk.set_unreadable_range(&path, 0..length);
+    }
     let count_logs = AssertUnwindSafe(|| storage.chain().unwrap().logs().iter().count());
     assert!(catch_unwind(count_logs).is_err());
 
@@ -231,7 +284,7 @@ fn the_logs_of_an_unreadable_archive_are_unknown_until_the_history_is_scanned() 
     archive_logs(&mut storage).unwrap();
     store_state(&mut storage).unwrap();
     assert_exact_table(open_storage(&disk).chain().unwrap());
-    assert_eq!(list_paths(&disk, DIRECTORY).len(), 1);
+    assert_eq!(list_paths(&disk, DIRECTORY).len(), 2);
 }
 
 #[test]
@@ -307,9 +360,11 @@ fn a_scan_of_a_long_history_does_not_keep_its_logs_in_memory() {
 
 #[test]
 #[should_panic(expected = "cannot read either copy of a retired log")]
-fn known_issue_damage_to_both_copies_of_a_block_ends_the_process() {
+fn known_issue_damage_to_both_files_of_an_archive_ends_the_process() {
     let (disk, storage) = create_hub(CHECKPOINT_COUNT, true);
-    let (path, length) = list_paths(&disk, DIRECTORY).remove(0);
-    disk.set_unreadable_range(&path, 0..length);
+    let (paths, length) = find_archive_files(&disk);
+    for path in paths {
+        disk.set_unreadable_range(&path, 0..length);
+    }
     assert_exact_table(storage.chain().unwrap());
 }
