@@ -1,4 +1,4 @@
-"""P5: an offline device that must replay a damaged checkpoint still saves writes.
+"""P5: an offline device that must replay a damaged checkpoint still saves writes, and denies no earlier one.
 
 One bit flips in the entries of a confirmed checkpoint, which the write-ahead log no longer has, and the view store is
 deleted. With --control, no bit flips.
@@ -13,6 +13,7 @@ def check_damage(root):
     device.put_value("early", query="wait=confirmed")
     (history_path,) = (device.data_directory / "history").glob("*.active")
     start_offset = history_path.stat().st_size
+    receipts = [device.put_rows("damaged", 500, 1000)]
     wal_paths = list((device.data_directory / "wal").glob("*.wal"))
     for batch_index in range(40):
         device.put_rows(f"late/{batch_index}", 500, 1000)
@@ -22,7 +23,7 @@ def check_damage(root):
     else:
         raise RuntimeError("the device has not compacted its write-ahead log")
     disconnect_device(device)
-    device.put_value("unconfirmed")
+    receipts.append(device.put_value("unconfirmed")[1])
     device.stop_process()
     if not IS_CONTROL:
         flip_bit(history_path, start_offset + 20_000)
@@ -38,6 +39,10 @@ def check_damage(root):
     if not poll_until(is_readable, 90):
         return [f"the offline device has no view: {device.describe_status()}"]
     print(device.describe_status())
+    for receipt in receipts:
+        code, body = device.send_request("GET", f"/v1/operations/{receipt['id']}")
+        if code != 200 and body["error"]["code"] != "catching_up":
+            return [f"the device answers {code} for its saved write {receipt['id']}: {body}"]
     device.put_value("new")
     device.set_connected(True)
     for key in ("unconfirmed", "new"):

@@ -557,6 +557,14 @@ pub async fn get_receipt(
         state.node.read_view(ViewKind::Confirmed)?;
     }
     if reader.get_log_length(&id.log) <= id.index
+        && reader.may_lack_own_writes()
+        && state.node.get_status().await?.lacks_lost_checkpoints
+    {
+        return Err(ApiError::catching_up(format!(
+            "entry {id} may be in or after a checkpoint that damage has taken; connect this node to a peer, and do not enter the write again"
+        )));
+    }
+    if reader.get_log_length(&id.log) <= id.index
         && !reader.chain().is_log_known(&id.log, 0)
         && state.node.get_status().await?.lacks_own_logs
     {

@@ -26,6 +26,8 @@ pub const MISSING_OUTCOME_TEXT: &str = "outcome is still being fetched";
 pub const UNVERIFIED_ENTRY_TEXT: &str = "no hub has compared it";
 /// In the message of the `catching_up` with which a node that refuses reads answers a retry.
 pub const WITHHELD_RECEIPT_TEXT: &str = "is saved, but this node is catching up";
+/// In the message of the `catching_up` that a node sends instead of a 404 while it refetches lost checkpoints.
+pub const LOST_CHECKPOINT_TEXT: &str = "a checkpoint that damage has taken";
 /// In the message of the `catching_up` that a hub sends instead of `pruned`.
 pub const RESTORING_OUTCOMES_TEXT: &str = "still restoring the outcomes";
 

@@ -42,6 +42,8 @@ pub struct Status {
     pub is_removal_reported: bool,
     /// Whether this node has installed a snapshot, and has yet to fetch its own retired logs.
     pub lacks_own_logs: bool,
+    /// Whether damage has taken the last checkpoints of this node, and it has yet to fetch them again.
+    pub lacks_lost_checkpoints: bool,
     /// Whether it can reach a confirmer majority that makes progress.
     pub has_quorum: bool,
     /// The name of that majority's leader.
@@ -226,6 +228,9 @@ impl StatusSources<'_> {
             .extend(status.needed_waivers.iter().map(describe_needed_waiver));
         status.lacks_own_logs =
             crate::context::records::RecordKind::MissingOwnLogs.is_present(storage);
+        status.lacks_lost_checkpoints = storage.lacks_lost_checkpoints()
+            && self.readiness.pending_loss
+                == Some(crate::local_log::pending_loss::LossKind::Damage);
         status.problems.extend(self.retired_logs.describe_problem());
         status.problems.extend(problem);
         status.problems.extend(self.list_chain_problems(storage));

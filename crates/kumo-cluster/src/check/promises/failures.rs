@@ -7,7 +7,9 @@ use serde_json::Value;
 use super::{Exemption, Index, Promise, Report, catch_up, history_gaps, retries};
 use crate::check::fault::{FaultKind, Interval};
 use crate::check::record::{Event, Failure, Request};
-use crate::check::recorder::{MALFORMED_RESPONSE, RESTORING_OUTCOMES_TEXT, WITHHELD_RECEIPT_TEXT};
+use crate::check::recorder::{
+    LOST_CHECKPOINT_TEXT, MALFORMED_RESPONSE, RESTORING_OUTCOMES_TEXT, WITHHELD_RECEIPT_TEXT,
+};
 
 /// A node must accept writes this long after the end of a fault that stopped it.
 pub(super) const RESTART_SECONDS: f64 = 15.0;
@@ -132,6 +134,11 @@ impl FailedRequest<'_> {
                 self.has_fault_since(start - OUTCOME_SECONDS, FaultKind::may_delay)
                     && !self.has_shown_outcome()
                     && self.may_have_skipped_entry()
+            }
+            (Receipt { .. }, _, "catching_up")
+                if failure.message.contains(LOST_CHECKPOINT_TEXT) =>
+            {
+                self.has_fault_since(0.0, FaultKind::loses_disk)
             }
             // The retry of a saved write reads its receipt, so it fails only while a read may.
             (Write { key }, _, "catching_up")

@@ -269,6 +269,21 @@ fn confirmed_receipt_is_postponed_again_only_after_a_disk_loss() {
 }
 
 #[test]
+fn receipt_waits_for_lost_checkpoints_only_after_a_loss() {
+    let postpone_receipt = |kind| {
+        move |record: &mut Record| {
+            record.add_fault(kind, 100.0, 101.0);
+            let id = create_id(HUB, 1);
+            record.add_failure(Request::Receipt { id }, Some(503), "catching_up");
+            let failure = record.events[2].response.as_mut().unwrap_err();
+            failure.message = crate::check::recorder::LOST_CHECKPOINT_TEXT.into();
+        }
+    };
+    assert_passes(postpone_receipt(FaultKind::Corruption));
+    assert_violates(Promise::P5, postpone_receipt(FaultKind::Kill));
+}
+
+#[test]
 fn receipt_is_postponed_only_if_a_snapshot_can_have_skipped_its_entry() {
     let postpone_receipt = |index, earlier_length, later_length| {
         move |record: &mut Record| {
