@@ -1352,6 +1352,12 @@ class Checker:
             and node in self.hubs
         ):
             return (self.has_fault(node, 0, start, LOSS_FAULTS) or node in self.temporary_hubs) and labels.HISTORY_FETCH
+        if "a checkpoint that damage has taken" in record["error"]["message"]:
+            return (
+                start < self.final["convergence_time"]
+                and self.has_lost_data(node, 0, record["end"], "history")
+                and labels.LOST_CHECKPOINT
+            )
         if "may be in an old log" in record["error"]["message"]:
             return (
                 start < self.final["convergence_time"]

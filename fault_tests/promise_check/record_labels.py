@@ -25,6 +25,7 @@ REVOKED_GRANT = "guarantees.md, Escrow: the owner that granted the share was rem
 COUNTED_CLAIM = "ledger.md, Stock: a claim fails after a concurrent count has deducted its goods"
 BUNDLE_GAP = "operations.md, A site with no link: the exporter or the importer lacks earlier checkpoints"
 HISTORY_FETCH = "api.md, Errors: a hub still fetches old entries or outcomes"
+LOST_CHECKPOINT = "api.md, Errors: a node still fetches the checkpoints that damage has taken"
 OLD_LOG = "api.md, Errors: a node still fetches its own old logs"
 PRUNED_RECEIPT = "api.md, Errors: a device has pruned the entry, or forgotten its log"
 SITE_INDEX_DOWNLOAD = "api.md, Cards without a hub: the device downloads what it has skipped or lost"
