@@ -33,7 +33,7 @@ A read can now fail, and `None` would mean "no confirmed entry", which could ord
 | Mark the table incomplete, and return `None` | A caller that had checked `is_log_known` just before would use the wrong answer, and so would a view whose tail has that log. |
 | **Read a second copy, and otherwise remove the file and end the process** | Chosen. The next start knows no retired log, which is the state of a wiped hub, and scans its history. |
 
-The copy costs 108 bytes per start, or 0.2 per operation.
+The copy costs 108 bytes per start, or 0.2 per operation. It was in the same file until [K47](bugs/0.3.0/K47.md).
 
 ## Results
 
