@@ -34,7 +34,7 @@ const MERGE_END_INTERVAL: Duration = Duration::from_millis(1500);
 const GAP_RETRY_INTERVAL: Duration = Duration::from_secs(30);
 /// After more new entries, reading the whole stock table is faster than reading their rows.
 const MAX_OBSERVED_ENTRIES: u64 = 1 << 17;
-/// The table does not show the flags that counts have cleared, so this many entries are then searched for counts.
+/// The table does not show a flag that a count before the last has cleared, so this many entries are then searched for counts.
 const RECENT_ENTRY_COUNT: u64 = 1 << 12;
 
 /// The postings of a row take at most about 45 MB. Beyond that, those with the same order and quantity are summed.
@@ -140,15 +140,22 @@ impl StockReconciler {
         now: Duration,
     ) -> Result<(), ViewError> {
         let (table, mut old_rows) = (Table::Stock as u8, std::mem::take(&mut self.rows));
+        let (period, has_rules_6) = (
+            history.writer.periods.current(),
+            history.writer.rules_version >= crate::RULES_VERSION_6,
+        );
         old_rows.retain(|_, watched| watched.unverified_clocks.is_empty());
         history
             .rows
             .scan(&[table], Some(&[table + 1]), &mut |key, value| {
                 if let Ok(row) = StockRow::decode(value)
-                    && row.causes.contains(RecountCauses::CONCURRENT)
+                    // Such a count may have cleared a flag before its reconcile.
+                    && let is_recounted = has_rules_6 && row.last_count.has_unknown_variance() && row.count_since(row.counts, period - 1) > 0
+                    && (is_recounted || row.causes.contains(RecountCauses::CONCURRENT))
                 {
+                    let new_count_total = usize::from(!row.causes.contains(RecountCauses::CONCURRENT));
                     self.rows.extend(old_rows.remove_entry(key));
-                    self.observe_row(key, &row, 0, history.writer.periods.current(), now);
+                    self.observe_row(key, &row, new_count_total, period, now);
                 }
                 ControlFlow::Continue(())
             })

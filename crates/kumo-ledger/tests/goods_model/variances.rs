@@ -133,6 +133,11 @@ fn encode_key(lot: usize) -> Vec<u8> {
 }
 
 fn run_history(seed: u64, rules_version: u32) -> Result<(), String> {
+    run_padded_history(seed, rules_version, 0)
+}
+
+/// `padding_count` entries without stock follow the counts, before the leader restarts.
+fn run_padded_history(seed: u64, rules_version: u32, padding_count: usize) -> Result<(), String> {
     let mut history = History {
         fleet: Fleet::new(seed, NODE_COUNT - 2, rules_version, None),
         shelves: Default::default(),
@@ -186,7 +191,14 @@ fn run_history(seed: u64, rules_version: u32) -> Result<(), String> {
         history.save_operation(node, &operation);
     }
     (0..NODE_COUNT).for_each(|node| history.fleet.synchronize_with_hub(node));
-    if seed >= FIRST_RESTART_SEED {
+    for index in 0..padding_count {
+        history.save_operation(
+            0,
+            &json!({"type": "kv.put", "key": "padding", "value": index}),
+        );
+        history.fleet.synchronize_with_hub(0);
+    }
+    if seed >= FIRST_RESTART_SEED || padding_count > 0 {
         history.fleet.restart_process(0);
     }
     history.fleet.reconcile_until_idle()?;
@@ -310,4 +322,15 @@ fn a_count_that_is_ordered_before_17_concurrent_ones_gets_its_variance() {
         variances.iter().all(|&variance| variance == 0),
         "{variances:?}"
     );
+}
+
+#[test]
+fn a_new_leader_corrects_the_variances_of_a_recount_before_4096_entries() {
+    run_padded_history(FIRST_RESTART_SEED + 84, RULES_VERSION, 4100).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "totals:")]
+fn known_issue_a_new_leader_misses_two_recounts_before_4096_entries() {
+    run_padded_history(24_265, RULES_VERSION, 4100).unwrap();
 }

@@ -232,3 +232,18 @@ fn an_amendment_that_merges_two_periods_after_one_that_it_saw_posts_only_its_dif
     assert_eq!(view.merge(&amendment), APPLIED);
     assert_eq!(view.get_state("north").0, 95);
 }
+
+#[test]
+#[should_panic(expected = "the amendment used the original quantity")]
+fn known_issue_an_amendment_that_merges_two_periods_after_a_concurrent_one_uses_the_original_quantity()
+ {
+    let mut view = View::new().with_stock(100);
+    let issue = view.write("ana", build_issue(40));
+    let amendment = view.write_offline("bo", build_amendment(&issue, 5));
+    view.write("ana", build_amendment(&issue, 4));
+    view.start_periods(2);
+    view.merge(&amendment);
+    let (balance, causes) = view.get_state("north");
+    assert!(balance == 95 || !causes.is_empty(), "the row has no flag");
+    assert_eq!(balance, 95, "the amendment used the original quantity");
+}

@@ -423,3 +423,17 @@ fn early_receipt_that_is_named_by_the_waybill_of_a_received_shipment_flags_its_r
         assert!(view.get_row(["south", "rice", ""]).needs_recount());
     }
 }
+
+#[test]
+#[should_panic(expected = "the row has no flag")]
+fn known_issue_an_acceptance_that_equals_the_offer_that_it_saw_hides_the_loss_of_another_trip() {
+    let mut view = View::new().with_stock(100);
+    let offer = view.write_offline("cy", build_offer(30));
+    view.write("ana", build_offer(20));
+    view.write("bo", build_acceptance(20));
+    assert_eq!(view.merge(&offer), APPLIED);
+    assert!(
+        view.get_row(["south", "rice", ""]).needs_recount(),
+        "the row has no flag"
+    );
+}
