@@ -12,4 +12,5 @@ A model tester found it on 2dee6307. The precheck of [history3](history3.md) ref
 - **Open.** The row is wrong and flagged until the leader has reconciled it, which `known_issue_a_reversal_two_periods_after_an_amendment_undoes_the_original_figures_until_its_reconcile` shows.
   Transit, losses, an uncounted row with entries of rules 1 to 4, and a late amendment that had not seen the first stay wrong, with flagged rows. For the last, a row's postings do not show whether a decision
   on another line had kept the first amendment in the view.
+  `known_issue_an_amendment_that_merges_two_periods_after_a_concurrent_one_uses_the_original_quantity` shows it.
 - **Test.** `a_reversal_that_merges_two_periods_after_another_decision_is_reconciled`.

@@ -8,6 +8,9 @@ A model tester found it.
   differ, the correction posts it as a further early receipt. The row keeps its flag.
 - **Rejected option.** Refusing the correction until the dispatch merges: one missing dispatch would block its whole group.
 - **Cost.** An early short receipt has a [record](shelves9.md) too.
-- **Open.** The part is still omitted, with a flag, if the name has three receipts, or if both expected the same. Correct those after the dispatch has merged.
-- **Tests.** `correction_before_the_dispatch_posts_another_part_and_omits_a_repetition`, `known_issue_a_correction_before_the_dispatch_omits_the_third_part`.
+- **Three or more parts.** The receipt row records whether two receipts have had a common digest. If none have, a correction posts each further part that differs from the sum of the posted ones.
+- **Open.** A part is still omitted, with a flag, if two expected the same. Before the dispatch, 50 of 50 and 48 of 50 are either two parts of 100, or two reports of one delivery of 50.
+  The entries are the same. Correct those after the dispatch has merged.
+- **Tests.** `correction_before_the_dispatch_posts_another_part_and_omits_a_repetition`, `corrections_before_the_dispatch_post_three_parts_and_omit_a_repetition`,
+  `known_issue_a_correction_before_the_dispatch_omits_a_part_that_expected_the_same`.
   `fault_tests/trucks/correction_drops_early_part_of_delivery.py` failed first.
