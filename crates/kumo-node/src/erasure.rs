@@ -24,7 +24,7 @@ const COPY_FORMAT: u8 = 1;
 /// The format byte of a list of hubs' keys. The response has [`ADDRESS_RESPONSE_PREFIX`] and an optional address per key.
 const ADDRESS_FORMAT: u8 = 2;
 const ADDRESS_RESPONSE_PREFIX: &[u8] = b"addresses";
-/// The format byte of the credential of a device that may have tried to join before. Release 0.3.0 responds with nothing.
+/// The format byte of the credential of a device that may have tried to join before. Release 0.3.0 refuses it as an unknown token.
 pub(crate) const REPEATED_JOIN_FORMAT: u8 = 3;
 /// The most keys in one address query, which keeps its response within the size of an enrolment message.
 const MAX_ADDRESS_COUNT: usize = 7;

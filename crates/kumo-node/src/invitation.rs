@@ -188,8 +188,8 @@ impl Invitation {
         let mut result = None;
         if is_repeated {
             let prefix = [QUERY_PREFIX, &[REPEATED_JOIN_FORMAT]].concat();
-            result =
-                Some(send_credential(&prefix).await?).filter(|(_, response)| !response.is_empty());
+            result = Some(send_credential(&prefix).await?)
+                .filter(|(_, response)| !is_unknown_format(response));
         }
         let (address, response) = match result {
             Some(result) => result,
@@ -208,6 +208,14 @@ impl Invitation {
         directory.update_settings(settings)?;
         Ok(identity)
     }
+}
+
+/// Whether `response` is that of a release up to 0.3.0 to [`REPEATED_JOIN_FORMAT`].
+fn is_unknown_format(response: &[u8]) -> bool {
+    matches!(
+        codec::decode("enrolment response", response),
+        Ok(Response::Refused(cause)) if cause == "this node did not issue the token"
+    )
 }
 
 impl fmt::Display for Invitation {
@@ -386,6 +394,9 @@ impl Node {
             return Err(format!("the token for {name:?} has expired"));
         }
         let member = terms.build_member(key);
+        // An inviter that cannot save an operation leaves the key's limit as it is.
+        let is_repeated =
+            is_repeated && (membership.get_roles(&self.public_key())).contains(Role::Writer);
         let operations = (reader.application())
             .prepare_enrolment(operations, &member, is_repeated, &reader)
             .map_err(|error| describe_failure(error.into()))?;

@@ -35,11 +35,12 @@ impl SiteLimit<'_> {
         self.sites.is_none_or(|sites| sites.contains(site))
     }
 
-    /// Returns what an invitation's `member.set_sites` records of the limit that it replaces. Only a key's own counts.
+    /// Returns what an invitation's `member.set_sites` records of the limit that it replaces.
     pub(crate) fn compute_instance(&self) -> u64 {
-        match self.key_id {
-            Self::ANY_KEY => 0,
-            _ => super::hash_instance(&(self.is_initial, self.sites.map(|sites| sites.0))),
+        match (self.key_id, self.sites.map(|sites| sites.0)) {
+            (Self::ANY_KEY, None) => 0,
+            (Self::ANY_KEY, Some(sites)) => super::hash_instance(&sites),
+            (_, sites) => super::hash_instance(&(self.is_initial, sites)),
         }
     }
 }

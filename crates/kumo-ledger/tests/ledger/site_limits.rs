@@ -176,6 +176,18 @@ fn late_limit_does_not_bind_its_own_key_after_a_join_without_sites() {
 }
 
 #[test]
+fn late_limit_of_a_failed_join_replaces_no_later_limit_of_its_name() {
+    for site in [None, Some("north")] {
+        let mut view = View::new();
+        let late_entries = view.clone().start_join_with("bo", 1, site, true);
+        view.write("admin", build_limit("bo", "south"));
+        view.enrol_device("bo", 1);
+        view.merge(&late_entries[0]);
+        assert_site(&view, Some("south"));
+    }
+}
+
+#[test]
 fn repeated_join_without_sites_keeps_the_limit_of_its_name() {
     let mut view = View::new();
     view.write("admin", build_limit("bo", "south"));
