@@ -94,6 +94,7 @@ pub(super) fn extend_selected_index(
     store_run(
         data_directory,
         min_synced_count,
+        ReplacedRuns::Unused,
         is_cancelled,
         |file| match index.find_merge_start(0) {
             Some(start) => index.write_merged_run(start, file),
@@ -115,10 +116,20 @@ fn count_operation_bytes(history: &dyn OrderedHistory, start: u64) -> Result<usi
     Ok(byte_count)
 }
 
+/// Which runs [`store_run`] deletes.
+#[derive(Clone, Copy)]
+pub(super) enum ReplacedRuns {
+    /// Those that no reader would open.
+    Unused,
+    /// All others, once the new one is stored. One that ends later would take precedence over it.
+    All,
+}
+
 /// Stores the run of `write_run`, and deletes those that it replaces. It is synced if it has `min_synced_count` entries.
 pub(super) fn store_run(
     data_directory: &Path,
     min_synced_count: u64,
+    replaced_runs: ReplacedRuns,
     is_cancelled: &dyn Fn() -> bool,
     write_run: impl FnOnce(&mut dyn Write) -> Result<Range<u64>, ViewError>,
 ) -> Result<(), ViewError> {
@@ -134,7 +145,14 @@ pub(super) fn store_run(
             file.file.sync_all().map_err(convert_io_error)?;
         }
         drop(file);
-        fs::rename(&temporary_path, get_path(&directory, &positions)).map_err(convert_io_error)
+        let new_path = get_path(&directory, &positions);
+        fs::rename(&temporary_path, &new_path).map_err(convert_io_error)?;
+        match replaced_runs {
+            ReplacedRuns::Unused => Ok(()),
+            ReplacedRuns::All => (iter_paths(&directory).filter(|path| *path != new_path))
+                .try_for_each(fs::remove_file)
+                .map_err(convert_io_error),
+        }
     });
     let used_paths = Vec::from_iter(
         list_runs(&directory)

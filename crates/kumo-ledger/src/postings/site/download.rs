@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::extract::{Coverage, Extract, has_current_revision};
 use super::{SiteIndex, get_length};
-use crate::postings::directory::{iter_paths, open_runs};
+use crate::postings::directory::{ReplacedRuns, iter_paths, open_runs};
 use crate::postings::encode_key_range;
 use crate::postings::run::{Run, convert_io_error};
 
@@ -175,11 +175,11 @@ impl<'a> Download<'a> {
             if !is_current {
                 self.index.mark_outdated()?;
             }
-            if self.kind == DownloadKind::Replacement {
-                // A run that ends after the download would take precedence over it.
-                self.index.remove_runs()?;
-            }
-            self.index.replace_runs(&runs, view_index, query.coverage)?;
+            let replaced_runs = match self.kind {
+                DownloadKind::Gap => ReplacedRuns::Unused,
+                DownloadKind::Replacement => ReplacedRuns::All,
+            };
+            (self.index).replace_runs(&runs, view_index, query.coverage, replaced_runs)?;
             drop(runs);
             if is_current {
                 self.index.mark_current()?;

@@ -18,8 +18,8 @@ use self::download::{Download, DownloadKind};
 pub(crate) use self::extract::{CARRIED_BALANCE_TAG, CARRIED_COUNT_TAG, OMITTED_COUNTS_TAG};
 use self::extract::{Coverage, write_compacted_run};
 use super::directory::{
-    DIRECTORY_NAME, REVISION_FILE_NAME, extend_selected_index, iter_paths, list_runs, open_runs,
-    store_run,
+    DIRECTORY_NAME, REVISION_FILE_NAME, ReplacedRuns, extend_selected_index, iter_paths, list_runs,
+    open_runs, store_run,
 };
 use super::replay_rows::{LOG_TABLE, ReplayRows};
 use super::run::{Run, RunWriter, convert_io_error};
@@ -233,7 +233,7 @@ impl<'a> SiteIndex<'a> {
         }
         self.write_view_rows(0, &coverage, &mut bytes)?;
         runs.push(Run::from_bytes(bytes)?);
-        self.replace_runs(&runs, runs.len() - 1, coverage)
+        self.replace_runs(&runs, runs.len() - 1, coverage, ReplacedRuns::Unused)
     }
 
     /// Returns false if fewer than `min_stored` entries are not indexed, and no merge is due.
@@ -257,10 +257,12 @@ impl<'a> SiteIndex<'a> {
         runs: &[Run],
         view_index: usize,
         coverage: Coverage,
+        replaced_runs: ReplacedRuns,
     ) -> Result<(), ViewError> {
         store_run(
             &self.directory,
             0,
+            replaced_runs,
             &|| self.context.is_cancelled(),
             |output| write_compacted_run(runs, &runs[view_index], &self.keys, coverage, output),
         )
