@@ -118,9 +118,10 @@ impl Preparer<'_> {
     /// Whether a count of `row` may include a change of `delta` that was first recorded at or before `max_time`.
     fn may_include_lost_attempt(&self, row: &StockRow, delta: i64, max_time: u64) -> bool {
         let variance = row.last_count.variance();
-        if row.counted_at() > Some(max_time) {
-            // A recount that finds no variance must end the flags.
-            return variance.signum() == delta.signum() && variance.abs() >= delta.abs();
+        // The recount of a flagged row must end the flags if it finds no variance.
+        if row.counted_at() > Some(max_time) && row.last_count.has_doubtful_history() {
+            // It includes a larger outflow only together with an inflow, which then sets the flag.
+            return variance != 0 && (delta > 0 || variance <= delta);
         }
         // The row stores no variance of the counts before the last.
         row.count_since(row.counts, self.executor.period - 1) > 1

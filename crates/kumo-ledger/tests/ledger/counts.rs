@@ -310,6 +310,43 @@ fn a_recount_without_a_variance_ends_the_flags_of_possible_retries() {
     }
 }
 
+/// Like [`count_before_retry`], if the node accepted writes again before the last count.
+fn count_after_return(earlier_quantities: &[u64], counted: u64) -> View {
+    let mut view = count_before_retry(earlier_quantities);
+    view.timestamp_ms += 3_600_000;
+    view.write("bo", build_count(counted));
+    view.timestamp_ms += 3_600_000;
+    view
+}
+
+#[test]
+fn a_retry_flags_a_row_that_was_counted_again_after_the_loss() {
+    let mut view = count_after_return(&[70], 70);
+    view.write("ana", build_issue(30));
+    assert_eq!(view.get_state("north"), (40, RecountCauses::UNCERTAIN_TIME));
+}
+
+#[test]
+fn retries_that_cancel_in_a_variance_flag_their_row() {
+    let mut view = count_after_return(&[], 90);
+    view.write("ana", build_issue(30));
+    view.write("ana", build_stock("receive", json!({"quantity": 20})));
+    assert_eq!(view.get_state("north"), (80, RecountCauses::UNCERTAIN_TIME));
+}
+
+#[test]
+#[should_panic(expected = "the second retry has no flag")]
+fn known_issue_a_retry_after_the_recount_of_a_flagged_row_counts_twice() {
+    let mut view = count_before_retry(&[70]);
+    view.write("ana", build_issue(10));
+    view.timestamp_ms += 3_600_000;
+    view.write("ana", build_count(70));
+    view.timestamp_ms += 3_600_000;
+    view.write("ana", build_issue(20));
+    let (_, causes) = view.get_state("north");
+    assert!(!causes.is_empty(), "the second retry has no flag");
+}
+
 #[test]
 fn a_retry_of_a_lost_count_without_a_form_flags_its_row() {
     let mut view = count_before_retry(&[]);

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use kumo_clock::Time;
 use kumo_log::{EntryId, Head, Payload, codec};
 use kumo_store::{RecordChange, Storage, StoreError};
 use kumo_view::{ViewHandle, ViewKind, ViewReader};
@@ -23,6 +24,9 @@ const ACCEPTED_VIEW_SUFFIX: &[u8] = b"a";
 
 /// The key suffix of the record with the wall time at which the node accepted writes again after its last loss.
 const RESUME_TIME_SUFFIX: &[u8] = b"t";
+
+/// The key suffix of the record that no hub has agreed with the clock of the resume time.
+const UNVERIFIED_TIME_SUFFIX: &[u8] = b"u";
 
 /// How a disk lost data.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -74,6 +78,13 @@ pub(super) fn read_resume_time_ms(storage: &Storage) -> Option<i64> {
     RecordKind::PendingLoss.read(storage, RESUME_TIME_SUFFIX)
 }
 
+/// Whether a sample shows that `time` is close to a hub's, after any correction.
+fn agrees_with_hub(time: Time) -> bool {
+    (time.clock).is_some_and(|clock| {
+        clock.is_confirmed || (clock.sample.is_some() && !clock.has_unresolved_difference())
+    })
+}
+
 fn build_barrier_deletion() -> RecordChange {
     RecordChange::delete(&RecordKind::PendingLoss.build_key(BARRIER_SUFFIX))
 }
@@ -92,6 +103,8 @@ pub(crate) struct LossRecovery {
     retry_at: Duration,
     /// Whether this process has stored the record of [`read_resume_time_ms`].
     has_resume_time: bool,
+    /// Whether the record with [`UNVERIFIED_TIME_SUFFIX`] exists.
+    has_unverified_time: bool,
 }
 
 impl LossRecovery {
@@ -104,7 +117,30 @@ impl LossRecovery {
             first_count: None,
             retry_at: Duration::ZERO,
             has_resume_time: false,
+            has_unverified_time: storage
+                .get_record(&RecordKind::PendingLoss.build_key(UNVERIFIED_TIME_SUFFIX))
+                .is_some(),
         }
+    }
+
+    /// Stores the present time as the resume time, and returns whether that succeeded.
+    fn store_resume_time(&mut self, context: &mut Context) -> bool {
+        let [time_key, unverified_key] = [RESUME_TIME_SUFFIX, UNVERIFIED_TIME_SUFFIX]
+            .map(|suffix| RecordKind::PendingLoss.build_key(suffix));
+        let time = context.env.time();
+        let is_verified = agrees_with_hub(time);
+        let changes = vec![
+            RecordChange::put(&time_key, codec::encode(&time.compute_timestamp_ms())),
+            match is_verified {
+                true => RecordChange::delete(&unverified_key),
+                false => RecordChange::put(&unverified_key, Vec::new()),
+            },
+        ];
+        let is_stored = context.storage.change_records(changes).is_ok();
+        if is_stored {
+            self.has_unverified_time = !is_verified;
+        }
+        is_stored
     }
 
     /// Ends the pending loss once the node serves clients, and its view has every earlier write of its member.
@@ -115,15 +151,17 @@ impl LossRecovery {
         writer: &mut LocalWriter,
         readiness: &mut Readiness,
     ) {
+        // The clock may have been corrected or set by any amount since the resume time.
+        if self.has_unverified_time && agrees_with_hub(context.env.time()) {
+            self.store_resume_time(context);
+        }
         let Some(kind) = readiness.pending_loss.filter(|_| readiness.is_writable()) else {
             return;
         };
         let may_lack_writes =
             kind == LossKind::Restore || !context.storage.list_losses().is_empty();
         if may_lack_writes && !self.has_resume_time {
-            let key = RecordKind::PendingLoss.build_key(RESUME_TIME_SUFFIX);
-            let time_ms = codec::encode(&context.env.time().compute_timestamp_ms());
-            self.has_resume_time = context.storage.put_record(&key, time_ms).is_ok();
+            self.has_resume_time = self.store_resume_time(context);
         }
         let Some(reader) = view.read(ViewKind::Latest) else {
             return;
