@@ -325,6 +325,10 @@ fn the_status_never_advises_to_keep_an_index_that_is_waived() -> TestResult {
     run_seconds(&mut cluster, 10)?;
     assert_eq!(get_needed_waiver(&cluster), waiver);
     cluster.heal_network();
+    cluster.run_until(TIMEOUT, |cluster| {
+        let advice = get_status(cluster, DEVICE).needed_waivers.pop();
+        (advice.inspect(|advice| assert_eq!(*advice, waiver))).is_none()
+    })?;
     wait_until_confirmed(&mut cluster, writes[ITEMS.len()])?;
     assert_recovered(&mut cluster, &writes)
 }

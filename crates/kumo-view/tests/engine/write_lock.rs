@@ -247,13 +247,15 @@ fn a_write_with_a_slow_clock_does_not_wait_for_a_merge_of_few_large_entries() {
 
 #[test]
 fn a_read_during_a_merge_sees_no_part_of_a_long_request() {
-    let backlog = Backlog {
-        request_length: Some(3 * STEP_ENTRY_COUNT),
-        // A write waits for up to two requests.
-        write_interval: 3 * STEP_ENTRY_COUNT,
-        ..SMALL_ENTRIES
-    };
-    check_writes_during_merge(-HOUR_MS, backlog);
+    for entry_count in [3 * STEP_ENTRY_COUNT, MERGED_ENTRY_COUNT] {
+        let backlog = Backlog {
+            request_length: Some(entry_count),
+            // A write waits for up to two requests.
+            write_interval: entry_count,
+            ..SMALL_ENTRIES
+        };
+        check_writes_during_merge(-HOUR_MS, backlog);
+    }
 }
 
 #[test]
