@@ -47,7 +47,9 @@ pub(super) struct Measurement {
     pub(super) completion_times: Vec<Instant>,
     /// When each device of a truck first served the work that it had missed.
     pub(super) catch_up_times: Vec<Instant>,
-    /// When some fleet devices held the whole backlog.
+    /// A sample of the fleet.
+    pub(super) arrival_nodes: Vec<usize>,
+    /// When each of `arrival_nodes` held the whole backlog.
     pub(super) arrival_times: Vec<Instant>,
     /// The CPU time of this process, which includes the link emulator.
     pub(super) harness_cpu_seconds: f64,
@@ -75,8 +77,8 @@ impl Benchmark {
             wait_for_peer(client, min_length, progress.clone())
         });
         let stride = self.fleet.len().div_ceil(ARRIVAL_SAMPLE_SIZE).max(1);
-        let sampled_devices = self.fleet.iter().copied().rev().step_by(stride);
-        let wait_for_arrivals = cluster.map_clients(sampled_devices, |client| {
+        let arrival_nodes = Vec::from_iter(self.fleet.iter().copied().rev().step_by(stride));
+        let wait_for_arrivals = cluster.map_clients(arrival_nodes.clone(), |client| {
             wait_for_arrival(client, setup.backlog_count, progress.clone())
         });
         let missed_length = setup.confirmed_length;
@@ -142,6 +144,7 @@ impl Benchmark {
             settled_time,
             heal_time,
             completion_times,
+            arrival_nodes,
             arrival_times,
             catch_up_times,
             harness_cpu_seconds,

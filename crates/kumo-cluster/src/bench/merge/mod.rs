@@ -5,6 +5,7 @@ mod clocks;
 mod crew;
 mod fault;
 mod measure;
+mod nodes_csv;
 mod observer;
 mod report;
 mod setup;
@@ -92,6 +93,9 @@ pub struct MergeArgs {
     /// Writes the progress of the merge against time to this CSV file, for scripts/plot_timeline.py.
     #[arg(long, value_name = "FILE")]
     timeline_csv: Option<PathBuf>,
+    /// Writes when each node finished each phase to this CSV file, for scripts/profile_merge.py.
+    #[arg(long, value_name = "FILE")]
+    nodes_csv: Option<PathBuf>,
     /// The limit for each of setup, merge and verification.
     #[arg(long, default_value_t = 1_800)]
     timeout_seconds: u32,
@@ -258,6 +262,7 @@ impl Benchmark {
         let timeout = Duration::from_secs(self.args.timeout_seconds.into());
         // An unusable path fails before the setup, which takes minutes.
         self.write_timeline_csv("")?;
+        self.write_nodes_csv("")?;
         let setup = self
             .cluster
             .run_stage(timeout, "the setup", self.run_setup())
@@ -269,6 +274,7 @@ impl Benchmark {
             .run_limited(&self.cluster, self.measure_merge(&setup));
         let measurement = self.cluster.run_stage(timeout, "the merge", merge).await?;
         self.write_timeline_csv(&self.format_timeline_csv(&measurement))?;
+        self.write_nodes_csv(&self.format_nodes_csv(&measurement))?;
         self.cluster.get_emulator().set_shaping(false);
         self.wait_for_operator("verify").await?;
         print_step("verifying every saved operation, all digests, and a plain replay");
