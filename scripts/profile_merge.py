@@ -23,6 +23,8 @@ from pathlib import Path
 from typing import NamedTuple
 
 MEAN_SAMPLE_INTERVAL_SECONDS = 0.7
+SERIES_ROW_COUNT = 25
+PROGRESS_COLUMNS = ["uploaded_bytes", "downloaded_bytes", "confirmed_operations"]
 CPU_FIELDS = ["user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal"]
 
 
@@ -189,9 +191,9 @@ class Profile:
             )
         return usage
 
-    def print_shares(self, label, nodes, start, end):
-        """Prints the states of `nodes` between `start` and `end`, each until it has merged."""
-        usage = self.sum_nodes(nodes, start, end)
+    def print_shares(self, label, nodes, start, end, until_merged=True):
+        """Prints the states of `nodes` between `start` and `end`, by default each until it has merged."""
+        usage = self.sum_nodes(nodes, start, end, until_merged)
         states, cpu, queue, blocked = (
             select_measure(usage, name) for name in ("state", "cpu", "queue", "blocked")
         )
@@ -213,7 +215,7 @@ class Profile:
             f"all {len(self.nodes)} nodes, 50% / 90% / last:",
             format_percentiles([node["merge_seconds"] for node in self.nodes]),
         )
-        for column in "uploaded_bytes", "confirmed_operations", "downloaded_bytes":
+        for column in PROGRESS_COLUMNS:
             times = " / ".join(
                 str(self.find_progress(column, percent)) for percent in (50, 90, 98, 100)
             )
@@ -252,6 +254,34 @@ class Profile:
         )
         print(f"written MB: {sum(usage['written', ''] for usage in usages.values()) / 1e6:.0f}")
 
+    def print_series(self):
+        print(
+            "seconds: % uploaded, downloaded, confirmed; fleet's cpu s in view, core, network; MB written; nodes merged"
+        )
+        step = max(1, round(self.end_seconds / SERIES_ROW_COUNT))
+        for start in range(0, math.ceil(self.end_seconds), step):
+            end = start + step
+            row = next(
+                (row for row in self.timeline if float(row["seconds"]) >= end), self.timeline[-1]
+            )
+            progress = [
+                100 * int(row[column]) / max(1, int(self.timeline[-1][column]))
+                for column in PROGRESS_COLUMNS
+            ]
+            usage = self.sum_nodes(self.groups["fleet"], start, end, until_merged=False)
+            cpu = [usage["cpu", name] for name in ("view", "core", "network")]
+            written = (
+                self.sum_nodes(self.nodes, start, end, until_merged=False)["written", ""] / 1e6
+            )
+            merged = sum(node["merge_seconds"] <= end for node in self.nodes)
+            print(
+                f"{end}:",
+                "; ".join(
+                    " ".join(f"{value:.0f}" for value in values)
+                    for values in (progress, cpu, [written], [merged])
+                ),
+            )
+
     def print_report(self):
         self.print_phases()
         cpu_seconds = select_measure(self.sum_nodes(self.nodes, 0, self.end_seconds), "cpu").total()
@@ -261,11 +291,19 @@ class Profile:
         confirmed_seconds = min(self.find_progress("confirmed_operations", 100), self.p90_seconds)
         for start, end in pairwise([0, confirmed_seconds, self.p90_seconds, self.end_seconds]):
             self.print_machine(start, end)
+        self.print_shares("all until 90%", self.nodes, 0, self.p90_seconds)
         for group, nodes in self.groups.items():
             self.print_shares(f"{group} until 90%", nodes, 0, self.p90_seconds)
         fleet = sorted(self.groups["fleet"], key=lambda node: node["merge_seconds"])
         self.print_shares(
             "fleet after the last confirmation", fleet, confirmed_seconds, self.p90_seconds
+        )
+        self.print_shares(
+            "hubs after the last confirmation",
+            self.groups["hubs"],
+            confirmed_seconds,
+            self.p90_seconds,
+            until_merged=False,
         )
         decile = math.ceil(len(fleet) / 10)
         for label, nodes in ("first", fleet[:decile]), ("last", fleet[-decile:]):
@@ -295,6 +333,7 @@ class Profile:
                 f"received MB until idle, {label}:",
                 format_percentiles([int(node["received_bytes"]) / 1e6 for node in nodes]),
             )
+        self.print_series()
         sys.stdout.flush()
 
 
