@@ -223,7 +223,9 @@ class Profile:
         for group, nodes in self.groups.items():
             for column in "arrival_seconds", "catch_up_seconds", "merge_seconds":
                 if times := [float(node[column]) for node in nodes if node[column] != ""]:
-                    print(f"{group} {column} ({len(times)}): {format_percentiles(times)}")
+                    print(
+                        f"{group} {column} ({len(times)}): {format_percentiles(times)}, first {min(times):.1f}"
+                    )
 
     def print_machine(self, start, end):
         ticks, period = Counter(), (self.heal_time + start, self.heal_time + end)
@@ -256,31 +258,38 @@ class Profile:
 
     def print_series(self):
         print(
-            "seconds: % uploaded, downloaded, confirmed; fleet's cpu s in view, core, network; MB written; nodes merged"
+            "seconds: % uploaded, downloaded, confirmed; cpu s of the fleet's view and network; cpu s of the benchmark,",
+            end=" ",
         )
+        print("s blocked; s blocked of a hub's sync, core and network; MB written; nodes merged")
         step = max(1, round(self.end_seconds / SERIES_ROW_COUNT))
         for start in range(0, math.ceil(self.end_seconds), step):
             end = start + step
             row = next(
                 (row for row in self.timeline if float(row["seconds"]) >= end), self.timeline[-1]
             )
-            progress = [
-                100 * int(row[column]) / max(1, int(self.timeline[-1][column]))
-                for column in PROGRESS_COLUMNS
+            hubs, fleet, truck = (
+                self.sum_nodes(self.groups[name], start, end, until_merged=False)
+                for name in ("hubs", "fleet", "truck")
+            )
+            benchmark = sum_usage(
+                self.samples[self.benchmark_pid], self.heal_time + start, self.heal_time + end
+            )
+            blocked = Counter()
+            for name, seconds in select_measure(hubs, "blocked").items():
+                blocked[name.partition(":")[0]] += seconds / len(self.groups["hubs"])
+            cells = [
+                [
+                    100 * int(row[column]) // max(1, int(self.timeline[-1][column]))
+                    for column in PROGRESS_COLUMNS
+                ],
+                [round(fleet["cpu", name]) for name in ("view", "network")],
+                [round(select_measure(benchmark, name).total(), 1) for name in ("cpu", "blocked")],
+                [round(blocked[name], 1) for name in ("sync", "core", "network")],
+                [round((hubs + fleet + truck)["written", ""] / 1e6)],
+                [sum(node["merge_seconds"] <= end for node in self.nodes)],
             ]
-            usage = self.sum_nodes(self.groups["fleet"], start, end, until_merged=False)
-            cpu = [usage["cpu", name] for name in ("view", "core", "network")]
-            written = (
-                self.sum_nodes(self.nodes, start, end, until_merged=False)["written", ""] / 1e6
-            )
-            merged = sum(node["merge_seconds"] <= end for node in self.nodes)
-            print(
-                f"{end}:",
-                "; ".join(
-                    " ".join(f"{value:.0f}" for value in values)
-                    for values in (progress, cpu, [written], [merged])
-                ),
-            )
+            print(f"{end}:", "; ".join(" ".join(map(str, values)) for values in cells))
 
     def print_report(self):
         self.print_phases()
@@ -333,6 +342,16 @@ class Profile:
                 f"received MB until idle, {label}:",
                 format_percentiles([int(node["received_bytes"]) / 1e6 for node in nodes]),
             )
+        blocked = select_measure(
+            sum_usage(
+                self.samples[self.benchmark_pid], self.heal_time, self.heal_time + self.end_seconds
+            ),
+            "blocked",
+        )
+        print("benchmark blocked s:", format_largest(blocked, 1, 4))
+        print(
+            f"longest time between samples: {max(after[0] - before[0] for before, after in pairwise(self.samples['machine'])):.1f} s"
+        )
         self.print_series()
         sys.stdout.flush()
 
