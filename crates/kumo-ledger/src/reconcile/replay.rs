@@ -219,6 +219,14 @@ impl<'a> Timeline<'a> {
         estimate
     }
 
+    /// Returns the balance of [`Self::replay_changes`], without the clock comparisons that only its certainty needs.
+    pub fn compute_balance(&mut self, count: &Count, changes: &[Change]) -> i128 {
+        let later_deltas = (changes.iter())
+            .filter(|change| self.estimate_order(count, change, false).is_later)
+            .map(|change| i128::from(change.delta));
+        i128::from(count.counted) + later_deltas.sum::<i128>()
+    }
+
     /// Returns whether the goods of `change` moved after `count`, if every order that the clocks allow says so.
     pub fn find_certain_order(&mut self, count: &Count, change: &Change) -> Option<bool> {
         let order = self.order_change(count, change);
@@ -227,7 +235,12 @@ impl<'a> Timeline<'a> {
 
     /// Whether the goods of `change` moved after `count`.
     fn order_change(&mut self, count: &Count, change: &Change) -> Order {
-        let order = self.order_change_by_times(count, change);
+        self.estimate_order(count, change, true)
+    }
+
+    /// Like [`Self::order_change`], but only `is_later` is valid unless `needs_certainty` is set.
+    fn estimate_order(&mut self, count: &Count, change: &Change, needs_certainty: bool) -> Order {
+        let order = self.order_change_by_times(count, change, needs_certainty);
         match count.time == CountTime::Imported
             && !count.origin.follows(&change.origin)
             && !order.is_later
@@ -240,7 +253,12 @@ impl<'a> Timeline<'a> {
         }
     }
 
-    fn order_change_by_times(&mut self, count: &Count, change: &Change) -> Order {
+    fn order_change_by_times(
+        &mut self,
+        count: &Count,
+        change: &Change,
+        needs_certainty: bool,
+    ) -> Order {
         let mut order = self.compare_entries(&count.origin, &change.origin);
         // The node that saves a count from paper may have seen movements that followed it.
         if count.time == CountTime::Dated
@@ -259,7 +277,8 @@ impl<'a> Timeline<'a> {
                 is_later: occurred_at_ms >= count.origin.timestamp_ms,
                 is_certain: false,
             });
-        } else if change.origin.follows(&count.origin) && !change.follows_counts {
+        } else if needs_certainty && change.origin.follows(&count.origin) && !change.follows_counts
+        {
             // The goods may have moved before the count, although their clerk saw it before recording that.
             let time_order = self.compare_times(&count.origin, &change.origin);
             order.is_certain = time_order.is_later && time_order.is_certain;

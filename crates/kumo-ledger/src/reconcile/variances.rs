@@ -29,7 +29,7 @@ pub(super) fn divide_delta(
             .filter(|&&(variance_time_ms, _)| variance_time_ms > time_ms)
             .map(|&(_, variance)| i128::from(variance));
         // The parts up to this count make the balance at its time equal to what it found.
-        let sum = timeline.replay_changes(count, changes).balance + later_variances.sum::<i128>()
+        let sum = timeline.compute_balance(count, changes) + later_variances.sum::<i128>()
             - i128::from(balance);
         parts.extend((sum != previous_sum).then_some((time_ms, sum - previous_sum)));
         previous_sum = sum;
