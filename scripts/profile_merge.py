@@ -17,10 +17,11 @@ import subprocess
 import sys
 import threading
 import time
-from collections import Counter, defaultdict
+from collections import defaultdict
+from collections.abc import Iterator, Mapping
 from itertools import pairwise
 from pathlib import Path
-from typing import NamedTuple
+from typing import Any, NamedTuple, TypeVar
 
 MEAN_SAMPLE_INTERVAL_SECONDS = 0.7
 SERIES_ROW_COUNT = 25
@@ -36,7 +37,39 @@ class ThreadSample(NamedTuple):
     wait_channel: str
 
 
-def read_file(path):
+Key = TypeVar("Key")
+
+
+class Totals(dict[Key, float]):
+    """Sums by key. A missing key has the sum 0."""
+
+    def __missing__(self, key: Key) -> float:
+        return 0.0
+
+    def add_values(self, values: Mapping[Key, float]) -> None:
+        for key, value in values.items():
+            self[key] += value
+
+    def compute_sum(self) -> float:
+        return sum(self.values())
+
+    def list_largest(self, count: int) -> list[tuple[Key, float]]:
+        return sorted(self.items(), key=lambda item: -item[1])[:count]
+
+
+ProcessSample = tuple[float, dict[str, ThreadSample], int]
+MachineSample = tuple[float, dict[str, int]]
+Sample = TypeVar("Sample", ProcessSample, MachineSample)
+Usage = Totals[tuple[str, str]]
+Node = dict[str, Any]
+
+
+class Samples(NamedTuple):
+    machine: list[MachineSample]
+    processes: defaultdict[str, list[ProcessSample]]
+
+
+def read_file(path: str) -> str:
     """Returns the start of the file at `path`, or "" if its process or thread has ended."""
     try:
         descriptor = os.open(path, os.O_RDONLY)
@@ -48,23 +81,23 @@ def read_file(path):
         return ""
 
 
-def list_threads(pid):
+def list_threads(pid: str) -> list[str]:
     try:
         return [f"/proc/{pid}/task/{thread_id}" for thread_id in os.listdir(f"/proc/{pid}/task")]
     except OSError:
         return []
 
 
-def list_children(parent_pid):
+def list_children(parent_pid: str) -> list[str]:
     pids = filter(str.isdigit, os.listdir("/proc"))
     return [
         pid
         for pid in pids
-        if read_file(f"/proc/{pid}/stat").rpartition(") ")[2].split()[1:2] == [str(parent_pid)]
+        if read_file(f"/proc/{pid}/stat").rpartition(") ")[2].split()[1:2] == [parent_pid]
     ]
 
 
-def sample_process(pid):
+def sample_process(pid: str) -> ProcessSample:
     """Returns the time, a ThreadSample by path, and the bytes written to block devices."""
     threads = {}
     for path in list_threads(pid):
@@ -82,13 +115,13 @@ def sample_process(pid):
     return time.time(), threads, int(written[0]) if written else 0
 
 
-def sample_machine():
+def sample_machine() -> MachineSample:
     ticks = map(int, read_file("/proc/stat").split()[1:9])
-    return time.time(), Counter(dict(zip(CPU_FIELDS, ticks, strict=True)))
+    return time.time(), dict(zip(CPU_FIELDS, ticks, strict=True))
 
 
-def record_samples(benchmark_pid, samples, stopped):
-    """Appends to `samples`, by process id and under "machine", until `stopped` is set."""
+def record_samples(benchmark_pid: str, samples: Samples, stopped: threading.Event) -> None:
+    """Appends to `samples` until `stopped` is set."""
     # This affects only this thread. Without the privilege, a saturated machine delays the samples.
     with contextlib.suppress(PermissionError):
         os.nice(-20)
@@ -97,15 +130,17 @@ def record_samples(benchmark_pid, samples, stopped):
         is_last = stopped.is_set()
         # A random interval cannot stay in phase with the nodes' timers.
         deadline = time.time() + MEAN_SAMPLE_INTERVAL_SECONDS * random.uniform(0.5, 1.5)
-        samples["machine"].append(sample_machine())
-        for pid in [str(benchmark_pid), *list_children(benchmark_pid)]:
-            samples[pid].append(sample_process(pid))
+        samples.machine.append(sample_machine())
+        for pid in [benchmark_pid, *list_children(benchmark_pid)]:
+            samples.processes[pid].append(sample_process(pid))
         stopped.wait(max(0, deadline - time.time()))
-    samples["machine"].append(sample_machine())
+    samples.machine.append(sample_machine())
     print(f"the sampler used {time.thread_time() - start_seconds:.1f} CPU seconds", file=sys.stderr)
 
 
-def weigh_intervals(samples, start, end):
+def weigh_intervals(
+    samples: list[Sample], start: float, end: float
+) -> Iterator[tuple[Sample, Sample, float]]:
     """Yields each pair of consecutive samples, and the fraction of its interval that is between `start` and `end`."""
     for before, after in pairwise(samples):
         overlap = min(end, after[0]) - max(start, before[0])
@@ -113,9 +148,9 @@ def weigh_intervals(samples, start, end):
             yield before, after, overlap / (after[0] - before[0])
 
 
-def sum_usage(samples, start, end):
+def sum_usage(samples: list[ProcessSample], start: float, end: float) -> Usage:
     """Returns what one process used between `start` and `end`, keyed by (measure, detail)."""
-    usage = Counter()
+    usage = Usage()
     for (before_time, before, before_bytes), (
         after_time,
         after,
@@ -136,33 +171,34 @@ def sum_usage(samples, start, end):
     return usage
 
 
-def select_measure(usage, measure):
-    return Counter({detail: value for (name, detail), value in usage.items() if name == measure})
+def select_measure(usage: Usage, measure: str) -> Totals[str]:
+    return Totals({detail: value for (name, detail), value in usage.items() if name == measure})
 
 
-def get_percentile(values, percent):
+def get_percentile(values: list[float], percent: int) -> float:
     return sorted(values)[max(0, math.ceil(len(values) * percent / 100) - 1)]
 
 
-def format_percentiles(values):
+def format_percentiles(values: list[float]) -> str:
     return " / ".join(f"{get_percentile(values, percent):.1f}" for percent in (50, 90, 100))
 
 
-def format_largest(values, divisor, count):
-    return ", ".join(f"{name} {value / divisor:.2f}" for name, value in values.most_common(count))
+def format_largest(values: Totals[str], divisor: int, count: int) -> str:
+    return ", ".join(f"{name} {value / divisor:.2f}" for name, value in values.list_largest(count))
 
 
 class Profile:
     """The samples and the two CSV files of one run. Times are seconds from the heal."""
 
-    def __init__(self, directory, samples, benchmark_pid):
+    def __init__(self, directory: Path, samples: Samples, benchmark_pid: str) -> None:
+        self.nodes: list[Node]
         self.nodes, self.timeline = (
             list(csv.DictReader((directory / name).read_text().splitlines()))
             for name in ("nodes.csv", "timeline.csv")
         )
-        self.samples, self.benchmark_pid = samples, str(benchmark_pid)
+        self.samples, self.benchmark_pid = samples, benchmark_pid
         self.heal_time = float(self.nodes[0]["heal_unix_seconds"])
-        self.groups = defaultdict(list)
+        self.groups: defaultdict[str, list[Node]] = defaultdict(list)
         for node in self.nodes:
             node["merge_seconds"] = float(node["merge_seconds"])
             group = (
@@ -176,30 +212,36 @@ class Profile:
         times = [node["merge_seconds"] for node in self.nodes]
         self.p90_seconds, self.end_seconds = get_percentile(times, 90), max(times)
 
-    def find_progress(self, column, percent):
+    def find_progress(self, column: str, percent: int) -> float:
         threshold = int(self.timeline[-1][column]) * percent / 100
         return next(float(row["seconds"]) for row in self.timeline if int(row[column]) >= threshold)
 
-    def sum_nodes(self, nodes, start, end, until_merged=True):
-        usage = Counter()
+    def sum_nodes(
+        self, nodes: list[Node], start: float, end: float, until_merged: bool = True
+    ) -> Usage:
+        usage = Usage()
         for node in nodes:
             node_end = min(end, node["merge_seconds"]) if until_merged else end
-            usage.update(
+            usage.add_values(
                 sum_usage(
-                    self.samples[node["pid"]], self.heal_time + start, self.heal_time + node_end
+                    self.samples.processes[node["pid"]],
+                    self.heal_time + start,
+                    self.heal_time + node_end,
                 )
             )
         return usage
 
-    def print_shares(self, label, nodes, start, end, until_merged=True):
+    def print_shares(
+        self, label: str, nodes: list[Node], start: float, end: float, until_merged: bool = True
+    ) -> None:
         """Prints the states of `nodes` between `start` and `end`, by default each until it has merged."""
         usage = self.sum_nodes(nodes, start, end, until_merged)
         states, cpu, queue, blocked = (
             select_measure(usage, name) for name in ("state", "cpu", "queue", "blocked")
         )
-        if total := states.total():
+        if total := states.compute_sum():
             shares = {
-                "cpu": cpu.total() - cpu["network"],
+                "cpu": cpu.compute_sum() - cpu["network"],
                 "network cpu": cpu["network"],
                 **dict(sorted(states.items())),
             }
@@ -210,7 +252,7 @@ class Profile:
             for name, values in ("cpu", cpu), ("queue", queue), ("blocked", blocked):
                 print(f"  {name} s:", format_largest(values, len(nodes), 4))
 
-    def print_phases(self):
+    def print_phases(self) -> None:
         print(
             f"all {len(self.nodes)} nodes, 50% / 90% / last:",
             format_percentiles([node["merge_seconds"] for node in self.nodes]),
@@ -222,41 +264,44 @@ class Profile:
             print(f"{column} {self.timeline[-1][column]}, 50/90/98/100%: {times}")
         for group, nodes in self.groups.items():
             for column in "arrival_seconds", "catch_up_seconds", "merge_seconds":
-                if times := [float(node[column]) for node in nodes if node[column] != ""]:
+                if values := [float(node[column]) for node in nodes if node[column] != ""]:
                     print(
-                        f"{group} {column} ({len(times)}): {format_percentiles(times)}, first {min(times):.1f}"
+                        f"{group} {column} ({len(values)}): {format_percentiles(values)}, first {min(values):.1f}"
                     )
 
-    def print_machine(self, start, end):
-        ticks, period = Counter(), (self.heal_time + start, self.heal_time + end)
-        for before, after, weight in weigh_intervals(self.samples["machine"], *period):
-            ticks.update({name: weight * count for name, count in (after[1] - before[1]).items()})
+    def print_machine(self, start: float, end: float) -> None:
+        ticks, period = Totals[str](), (self.heal_time + start, self.heal_time + end)
+        for before, after, weight in weigh_intervals(self.samples.machine, *period):
+            ticks.add_values(
+                {name: weight * (count - before[1][name]) for name, count in after[1].items()}
+            )
         usages = {
             group: self.sum_nodes(nodes, start, end, until_merged=False)
             for group, nodes in self.groups.items()
         }
-        usages["benchmark"] = sum_usage(self.samples[self.benchmark_pid], *period)
+        usages["benchmark"] = sum_usage(self.samples.processes[self.benchmark_pid], *period)
         print(
             f"machine {start:.1f} to {end:.1f} s, %:",
             ", ".join(
-                f"{name} {100 * count / ticks.total():.0f}" for name, count in ticks.most_common(6)
+                f"{name} {100 * count / ticks.compute_sum():.0f}"
+                for name, count in ticks.list_largest(6)
             ),
         )
         print(
             "  cpu s:",
             ", ".join(
-                f"{group} {select_measure(usage, 'cpu').total():.0f}"
+                f"{group} {select_measure(usage, 'cpu').compute_sum():.0f}"
                 for group, usage in usages.items()
             ),
             end="; ",
         )
         print(
-            f"benchmark queue s: {select_measure(usages['benchmark'], 'queue').total():.0f}",
+            f"benchmark queue s: {select_measure(usages['benchmark'], 'queue').compute_sum():.0f}",
             end="; ",
         )
         print(f"written MB: {sum(usage['written', ''] for usage in usages.values()) / 1e6:.0f}")
 
-    def print_series(self):
+    def print_series(self) -> None:
         print(
             "seconds: % uploaded, downloaded, confirmed; cpu s of the fleet's view and network; cpu s of the benchmark,",
             end=" ",
@@ -273,27 +318,34 @@ class Profile:
                 for name in ("hubs", "fleet", "truck")
             )
             benchmark = sum_usage(
-                self.samples[self.benchmark_pid], self.heal_time + start, self.heal_time + end
+                self.samples.processes[self.benchmark_pid],
+                self.heal_time + start,
+                self.heal_time + end,
             )
-            blocked = Counter()
+            blocked = Totals[str]()
             for name, seconds in select_measure(hubs, "blocked").items():
                 blocked[name.partition(":")[0]] += seconds / len(self.groups["hubs"])
-            cells = [
+            cells: list[list[float]] = [
                 [
                     100 * int(row[column]) // max(1, int(self.timeline[-1][column]))
                     for column in PROGRESS_COLUMNS
                 ],
                 [round(fleet["cpu", name]) for name in ("view", "network")],
-                [round(select_measure(benchmark, name).total(), 1) for name in ("cpu", "blocked")],
+                [
+                    round(select_measure(benchmark, name).compute_sum(), 1)
+                    for name in ("cpu", "blocked")
+                ],
                 [round(blocked[name], 1) for name in ("sync", "core", "network")],
-                [round((hubs + fleet + truck)["written", ""] / 1e6)],
+                [round(sum(usage["written", ""] for usage in (hubs, fleet, truck)) / 1e6)],
                 [sum(node["merge_seconds"] <= end for node in self.nodes)],
             ]
             print(f"{end}:", "; ".join(" ".join(map(str, values)) for values in cells))
 
-    def print_report(self):
+    def print_report(self) -> None:
         self.print_phases()
-        cpu_seconds = select_measure(self.sum_nodes(self.nodes, 0, self.end_seconds), "cpu").total()
+        cpu_seconds = select_measure(
+            self.sum_nodes(self.nodes, 0, self.end_seconds), "cpu"
+        ).compute_sum()
         print(
             f"cpu s of all nodes, each until it merged: {cpu_seconds:.0f}, on {len(os.sched_getaffinity(0))} cores"
         )
@@ -344,19 +396,21 @@ class Profile:
             )
         blocked = select_measure(
             sum_usage(
-                self.samples[self.benchmark_pid], self.heal_time, self.heal_time + self.end_seconds
+                self.samples.processes[self.benchmark_pid],
+                self.heal_time,
+                self.heal_time + self.end_seconds,
             ),
             "blocked",
         )
         print("benchmark blocked s:", format_largest(blocked, 1, 4))
         print(
-            f"longest time between samples: {max(after[0] - before[0] for before, after in pairwise(self.samples['machine'])):.1f} s"
+            f"longest time between samples: {max(after[0] - before[0] for before, after in pairwise(self.samples.machine)):.1f} s"
         )
         self.print_series()
         sys.stdout.flush()
 
 
-def main():
+def main() -> None:
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
@@ -375,15 +429,16 @@ def main():
         "--timeline-csv",
         directory / "timeline.csv",
     ]
-    samples, stopped = defaultdict(list), threading.Event()
+    samples, stopped = Samples([], defaultdict(list)), threading.Event()
     with (
         (directory / "result.json").open("w") as result_file,
         subprocess.Popen(
             command, stdin=subprocess.PIPE, stdout=result_file, stderr=subprocess.PIPE, text=True
         ) as benchmark,
     ):
+        assert benchmark.stderr is not None
         sampler = threading.Thread(
-            target=record_samples, args=(benchmark.pid, samples, stopped), daemon=True
+            target=record_samples, args=(str(benchmark.pid), samples, stopped), daemon=True
         )
         for line in benchmark.stderr:
             sys.stderr.write(line)
@@ -395,7 +450,7 @@ def main():
                 stopped.set()
             elif "press Enter to verify" in line:
                 sampler.join()
-                Profile(directory, samples, benchmark.pid).print_report()
+                Profile(directory, samples, str(benchmark.pid)).print_report()
     if benchmark.returncode:
         sys.exit(f"kumo bench merge exited with status {benchmark.returncode}")
     result = json.loads((directory / "result.json").read_text())

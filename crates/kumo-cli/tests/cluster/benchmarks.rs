@@ -42,6 +42,29 @@ fn merge_is_verified_when_the_leader_is_killed_in_mid_merge() {
 }
 
 #[test]
+fn nodes_csv_has_the_phases_of_each_node() {
+    let sandbox = Sandbox::new();
+    let report = sandbox.run_json(&format!("{SMALL_MERGE} --backlog 50 --nodes-csv nodes.csv"));
+    let text = fs::read_to_string(sandbox.get_path("nodes.csv")).unwrap();
+    let rows = Vec::from_iter(text.lines().map(|line| Vec::from_iter(line.split(','))));
+    let list_values = |name: &str| {
+        let index = rows[0].iter().position(|column| *column == name).unwrap();
+        let cells = rows[1..].iter().map(|row| row[index]);
+        Vec::from_iter(cells.filter_map(|cell| cell.parse::<f64>().ok()))
+    };
+    let columns = [
+        "pid",
+        "merge_seconds",
+        "arrival_seconds",
+        "catch_up_seconds",
+    ];
+    assert_eq!(columns.map(|name| list_values(name).len()), [11, 11, 4, 4]);
+    let max_seconds = list_values("merge_seconds").into_iter().fold(0.0, f64::max);
+    let difference = max_seconds - report["merge_seconds"].as_f64().unwrap();
+    assert!(difference.abs() < 0.001, "{text}\n{report}");
+}
+
+#[test]
 fn light_camps_receive_the_merge_and_have_their_writes_confirmed() {
     // `write_count` covers only the merge, which the round trip extends over many writes.
     let report = Sandbox::new().run_json(&format!(
