@@ -362,12 +362,13 @@ impl Membership {
 
     /// Whether `key` has `role`, or had it at any checkpoint count.
     pub fn has_ever_had_role(&self, key: &PublicKey, role: Role) -> bool {
-        let mut history = self
-            .records
-            .get(key)
-            .into_iter()
-            .flat_map(|record| &record.history);
-        history.any(|(_, roles)| roles.contains(role))
+        self.has_role_before(key, role, u64::MAX)
+    }
+
+    /// Whether `key` has `role` for any entry that follows fewer than `checkpoint_count` checkpoints.
+    pub fn has_role_before(&self, key: &PublicKey, role: Role, checkpoint_count: u64) -> bool {
+        let mut history = (self.records.get(key).into_iter()).flat_map(|record| &record.history);
+        history.any(|(first_count, roles)| *first_count < checkpoint_count && roles.contains(role))
     }
 
     /// Whether a current member named `name` has the writer role.

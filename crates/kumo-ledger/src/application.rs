@@ -3,8 +3,8 @@
 use kumo_ledger_frozen::Ledger as FrozenLedger;
 use kumo_ledger_frozen::formats::Prefix;
 use kumo_view::{
-    Application, Context, KeyList, Outcome, Preparation, Raise, Reason, RequestPart, RowReader,
-    RowWriter, Rows, Transaction, ViewError, Writer, WriterView,
+    Application, Context, KeyList, Outcome, Preparation, Raise, Reason, RequestPart, Restriction,
+    RowReader, RowWriter, Rows, Transaction, ViewError, Writer, WriterView,
 };
 
 use crate::migration::{EARLIER_TABLES, LAST_PERIOD_WITH_EARLIER_ROWS};
@@ -176,7 +176,11 @@ impl Application for Ledger {
     ) -> Result<Preparation, ViewError> {
         match context.rules_version() {
             ..FIRST_PERIOD_RULES_VERSION => {
-                FrozenLedger.prepare_entry(bytes, context, transaction, view)
+                let mut preparation =
+                    FrozenLedger.prepare_entry(bytes, context, transaction, view)?;
+                preparation.refusal = (preparation.refusal)
+                    .or_else(|| crate::prepare::find_earlier_refusal(bytes, view.restrictions));
+                Ok(preparation)
             }
             _ if is_earlier_retry(bytes, context.writer, view.latest)? => {
                 Ok(Preparation::default())
@@ -262,10 +266,10 @@ impl Application for Ledger {
         }
     }
 
-    fn list_restrictions(&self, rows: &dyn Rows) -> Result<Vec<String>, ViewError> {
+    fn list_restrictions(&self, rows: &dyn Rows) -> Result<Vec<Restriction>, ViewError> {
         match has_earlier_rules(rows) {
             true => Ok(Vec::new()),
-            false => crate::escrow::list_protected_items(rows),
+            false => crate::escrow::list_restrictions(rows),
         }
     }
 
@@ -275,10 +279,12 @@ impl Application for Ledger {
         outcome: Outcome,
         writer: &Writer,
         rows: &dyn Rows,
-        restrictions: &[String],
+        restrictions: &[Restriction],
     ) -> Result<bool, ViewError> {
         match outcome.is_applied() {
-            _ if has_earlier_rules(rows) => Ok(false),
+            _ if has_earlier_rules(rows) => {
+                Ok(crate::prepare::find_earlier_refusal(bytes, restrictions).is_some())
+            }
             true => crate::prepare::takes_protected_stock(bytes, rows, restrictions),
             false => crate::prepare::names_foreign_protected_stock(bytes, writer, rows),
         }

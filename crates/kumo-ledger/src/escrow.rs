@@ -14,11 +14,11 @@ use std::ops::ControlFlow;
 
 use kumo_chain::{Membership, Periods, Role};
 use kumo_log::field::{write_bytes, write_integer};
-use kumo_view::{Rows, ViewError, Writer};
+use kumo_view::{Restriction, Rows, ViewError, Writer};
 
 use self::division::{Division, OwnerPart};
 pub(crate) use self::protection::{
-    ACKNOWLEDGEMENT_NOTE, Obstacle, REMOVAL_NOTE, ReplacedLimits, compute_site_mask, find_obstacle,
+    ACKNOWLEDGEMENT_NOTE, Obstacle, REMOVAL_NOTE, ReplacedLimits, find_obstacle, observe_sites,
 };
 pub(crate) use self::requests::{REQUEST_NOTE, plan_request};
 use crate::operation::SiteList;
@@ -87,12 +87,17 @@ pub(crate) fn plan_shares(
     Ok(operations)
 }
 
-/// Returns the names of the protected items, sorted.
-pub(crate) fn list_protected_items(rows: &dyn Rows) -> Result<Vec<String>, ViewError> {
-    let items = Policies::load(rows, &Membership::default())?.protected_items;
-    Ok(Vec::from_iter(
-        (items.iter()).map(|item| String::from_utf8_lossy(item).into()),
-    ))
+/// Returns each item that is or was protected, with its [`ProtectionRow::version`].
+pub(crate) fn list_restrictions(rows: &dyn Rows) -> Result<Vec<Restriction>, ViewError> {
+    let policies = Policies::load(rows, &Membership::default())?;
+    let items = (policies.protected_items.iter()).chain(policies.protections.keys());
+    let restrictions = BTreeSet::from_iter(items)
+        .into_iter()
+        .map(|item| Restriction {
+            name: String::from_utf8_lossy(item).into(),
+            version: policies.protections.get(item).map_or(0, |row| row.version),
+        });
+    Ok(restrictions.collect())
 }
 
 /// Returns the sites that have stock rows. It reads one row of each.

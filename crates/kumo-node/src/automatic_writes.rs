@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use kumo_replica::RequestError;
-use kumo_view::{ViewKind, Writer};
+use kumo_view::{Restriction, ViewKind, Writer};
 use tokio::task::JoinHandle;
 
 use crate::restrictions::RestrictionRecord;
@@ -22,6 +22,8 @@ pub(crate) async fn save_automatic_writes(
 ) {
     let (mut interval, mut last_run) = (MIN_INTERVAL, None::<(_, Instant)>);
     let mut reversal_task = None;
+    // The checkpoint count from which the view has every restriction that a hub had confirmed.
+    let (mut catch_up_count, mut was_suspended) = (None, false);
     loop {
         tokio::time::sleep(interval).await;
         let Some(node) = get_node() else { return };
@@ -35,6 +37,9 @@ pub(crate) async fn save_automatic_writes(
         };
         let (chain, state) = (reader.chain(), (reader.length(), reader.confirmed_length()));
         let writer = Writer::from_chain(chain, node.public_key(), chain.checkpoint_count());
+        let checkpoint_count = chain.checkpoint_count();
+        let is_only_confirmer = chain.confirmers().keys[..] == [writer.key];
+        was_suspended |= is_suspended;
         if writer.is_revoked || is_suspended {
             continue;
         }
@@ -82,9 +87,35 @@ pub(crate) async fn save_automatic_writes(
         last_run = Some((state, start));
         let result = match plan {
             // The operations may acknowledge a restriction.
-            Ok((operations, restrictions)) => {
+            Ok((operations, mut restrictions)) => {
+                let mut missing = record.list_missing(&restrictions);
+                // A merge may have rejected a restriction, which only a view that has caught up can tell from a loss.
+                if missing.is_empty() {
+                    catch_up_count = None;
+                } else if is_only_confirmer {
+                    missing.retain(|Restriction { name, .. }| {
+                        !was_suspended && Restriction::find_version(&restrictions, name).is_none()
+                    });
+                } else if catch_up_count.is_some_and(|count| count <= checkpoint_count) {
+                    missing.clear();
+                } else {
+                    let status = node.get_status().await.ok();
+                    catch_up_count = catch_up_count.or(status
+                        .filter(|status| status.has_quorum)
+                        .map(|status| status.known_checkpoint_count));
+                    last_run = None;
+                }
+                // The sort is stable, so the missing version of a name remains.
+                restrictions.splice(..0, missing);
+                restrictions.sort_by(|first, second| first.name.cmp(&second.name));
+                restrictions.dedup_by(|first, second| first.name == second.name);
                 node.shared().view.set_restrictions(&restrictions);
-                record.store_names(restrictions).await;
+                let problem = record.store_restrictions(restrictions).await;
+                node.set_restriction_problem(problem.clone());
+                if problem.is_some() {
+                    last_run = None;
+                    continue;
+                }
                 save_accepted_operations(&node, &operations).await
             }
             Err(error) => Err(error.into()),

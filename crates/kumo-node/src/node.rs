@@ -101,6 +101,8 @@ struct Inner {
     settings: Settings,
     unmerged_bundles: Vec<std::path::PathBuf>,
     unmerged_writes: crate::recovery::UnmergedWrites,
+    /// Why the node saves no automatic write.
+    restriction_problem: parking_lot::Mutex<Option<String>>,
 }
 
 impl Node {
@@ -152,6 +154,7 @@ impl Node {
             search_permits: SearchPermits::for_current_runtime(),
             unmerged_bundles: directory.list_unmerged_bundles(),
             unmerged_writes: crate::recovery::UnmergedWrites::read_file(directory),
+            restriction_problem: parking_lot::Mutex::default(),
             runtime,
             run_id: u64::from_le_bytes(crate::generate_random_bytes()),
             data_path: directory.data_path(),
@@ -319,11 +322,16 @@ impl Node {
                 {
                     status.problems.push(error.to_string());
                 }
+                (status.problems).extend(self.inner.restriction_problem.lock().clone());
                 self.shared().disk_state.add_problem(&mut status);
                 Ok(*status)
             }
             _ => unreachable!("the reply to GetStatus is a status"),
         }
+    }
+
+    pub(crate) fn set_restriction_problem(&self, problem: Option<String>) {
+        *self.inner.restriction_problem.lock() = problem;
     }
 
     /// Lists every member by name. A hub knows of the whole fleet, and a device of its peers and the nodes behind it.

@@ -1,54 +1,71 @@
 //! The node's copy of the [restrictions](kumo_view::Application::list_restrictions) of its view.
 //!
 //! Other members rely on this node to obey them. The copy is outside the node's directory, so a restore of that leaves it.
+//! A stored version that the view lacks therefore shows a restore, even if nothing else does.
 
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
-use kumo_view::ViewHandle;
+use kumo_view::{Restriction, ViewHandle};
 
 use crate::SetupError;
 use crate::directory::{create_private_directory, write_private_file};
 
 pub(crate) struct RestrictionRecord {
     path: Option<PathBuf>,
-    /// The names of the last read or write.
-    stored_names: Vec<String>,
+    /// The result of the last read or successful write.
+    stored: Vec<Restriction>,
 }
 
 impl RestrictionRecord {
-    /// Reads the file at `path`, and passes its names to `view`.
+    /// Reads the file at `path`, and passes its restrictions to `view`.
     pub fn open(path: Option<PathBuf>, view: &ViewHandle) -> Self {
-        let stored_names = (path.as_deref().map_or(Ok(Vec::new()), read_names))
+        let stored = (path.as_deref().map_or(Ok(Vec::new()), read_restrictions))
             .inspect_err(|error| tracing::warn!(?path, "cannot read the restrictions: {error}"))
             .unwrap_or_default();
-        view.set_restrictions(&stored_names);
-        Self { path, stored_names }
+        view.set_restrictions(&stored);
+        Self { path, stored }
     }
 
-    /// Durably replaces the names. Like the growth record, the file only adds evidence, so a node works without it.
-    pub async fn store_names(&mut self, names: Vec<String>) {
-        let Some(path) = self.path.clone().filter(|_| names != self.stored_names) else {
-            return;
+    /// Returns the stored restrictions whose versions are later than those in `restrictions`.
+    pub fn list_missing(&self, restrictions: &[Restriction]) -> Vec<Restriction> {
+        let missing = (self.stored.iter()).filter(|stored| is_missing(stored, restrictions));
+        missing.cloned().collect()
+    }
+
+    /// Durably replaces the restrictions. Returns a status problem if that fails, and the file lacks a version.
+    pub async fn store_restrictions(&mut self, restrictions: Vec<Restriction>) -> Option<String> {
+        let path = self.path.clone().filter(|_| restrictions != self.stored)?;
+        let content = serde_json::to_string(&restrictions).expect("a restriction is valid JSON");
+        let error = match tokio::task::spawn_blocking(move || write_record(&path, &content)).await {
+            Ok(Ok(())) => {
+                self.stored = restrictions;
+                return None;
+            }
+            Ok(Err(error)) => error.to_string(),
+            Err(error) => error.to_string(),
         };
-        // A failure is not repeated until the names change.
-        self.stored_names.clone_from(&names);
-        if let Ok(Err(error)) =
-            tokio::task::spawn_blocking(move || write_names(&path, &names)).await
-        {
-            tracing::warn!("cannot store the restrictions under XDG_STATE_HOME: {error}");
-        }
+        (restrictions.iter()).any(|restriction| is_missing(restriction, &self.stored)).then(|| {
+            format!(
+                "this node neither acknowledges a protection nor divides protected stock until it can write to \
+                 XDG_STATE_HOME; free space there, or set that variable to a writable directory: {error}"
+            )
+        })
     }
 }
 
-fn read_names(path: &Path) -> io::Result<Vec<String>> {
+fn is_missing(restriction: &Restriction, restrictions: &[Restriction]) -> bool {
+    restriction.version > Restriction::find_version(restrictions, &restriction.name).unwrap_or(0)
+}
+
+fn read_restrictions(path: &Path) -> io::Result<Vec<Restriction>> {
     match fs::read(path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
         content => Ok(serde_json::from_slice(&content?)?),
     }
 }
 
-fn write_names(path: &Path, names: &[String]) -> Result<(), SetupError> {
+fn write_record(path: &Path, content: &str) -> Result<(), SetupError> {
     create_private_directory(path.parent().expect("the record is in a directory"))?;
-    write_private_file(path, &serde_json::Value::from(names).to_string())
+    write_private_file(path, content)
 }

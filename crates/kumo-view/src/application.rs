@@ -194,9 +194,9 @@ pub trait Application: Send + Sync + 'static {
         Ok(Vec::new())
     }
 
-    /// Returns the sorted names of the restrictions in `rows` that other members rely on a node to obey. The node stores
-    /// them outside its directory before its automatic writes, and [shows them](WriterView::restrictions) after a restore.
-    fn list_restrictions(&self, _rows: &dyn Rows) -> Result<Vec<String>, ViewError> {
+    /// Returns the restrictions in `rows`, sorted by name, including those that have ended. The node stores
+    /// them outside its directory before its automatic writes, and [shows them](WriterView::restrictions) to each precheck.
+    fn list_restrictions(&self, _rows: &dyn Rows) -> Result<Vec<crate::Restriction>, ViewError> {
         Ok(Vec::new())
     }
 
@@ -241,7 +241,7 @@ pub trait Application: Send + Sync + 'static {
         _outcome: Outcome,
         _writer: &Writer,
         _rows: &dyn Rows,
-        _restrictions: &[String],
+        _restrictions: &[crate::Restriction],
     ) -> Result<bool, ViewError> {
         Ok(false)
     }

@@ -62,7 +62,7 @@ pub use kumo_chain::Periods;
 pub use legacy::{LegacyInput, LegacyRows, LegacyTable, PREVIEW_RULES_VERSION, find_legacy_end};
 pub use ordered_history::{EntryVisitor, OrderedEntry, OrderedHistory};
 pub use outcome::{Outcome, OutcomeCode, Reason};
-pub use preparation::{OrderedOperation, Preparation, Refusal, WriterView};
+pub use preparation::{OrderedOperation, Preparation, Refusal, Restriction, WriterView};
 pub use reader::{HistoryItem, Receipt, ViewKind, ViewReader};
 pub use receipt_index::ConfirmedOutcome;
 pub use reconciler::{ConfirmedHistory, HubClocks, Reconciler};

@@ -23,8 +23,9 @@ pub struct WriterView<'a> {
     pub can_write: &'a dyn Fn(&str) -> bool,
     /// Whether the view may lack earlier writes of this node, which has detected a wipe, a restore or damage.
     pub may_lack_own_writes: bool,
-    /// While that holds, the [restrictions](crate::Application::list_restrictions) of the node's last view before the loss.
-    pub restrictions: &'a [String],
+    /// The [restrictions](crate::Application::list_restrictions) that the node has stored. The view lacks some after a restore.
+    /// Those of version 0 are included only with `may_lack_own_writes`.
+    pub restrictions: &'a [Restriction],
     /// Set if the write may repeat an attempt that was lost or never saved: the latest time of that attempt, by the
     /// clock that stamps the entry.
     pub lost_attempt_time_ms: Option<i64>,
@@ -32,6 +33,23 @@ pub struct WriterView<'a> {
     pub writer_role_start: u64,
     /// Returns an operation of the latest view. It fails with [`ViewError::Pruned`] if the node no longer stores it.
     pub read_operation: &'a dyn Fn(EntryId) -> Result<Option<OrderedOperation>, ViewError>,
+}
+
+/// A rule that other members rely on a node to obey, even after a restore of its directory.
+#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct Restriction {
+    /// Identifies it within the application.
+    pub name: String,
+    /// Grows with each change, so that a view with a lower one is outdated. It is 0 if the rows do not count the changes.
+    pub version: u64,
+}
+
+impl Restriction {
+    /// Returns the version of `name` in `restrictions`, which are sorted by name.
+    pub fn find_version(restrictions: &[Self], name: impl AsRef<[u8]>) -> Option<u64> {
+        let index = restrictions.binary_search_by(|other| other.name.as_bytes().cmp(name.as_ref()));
+        Some(restrictions[index.ok()?].version)
+    }
 }
 
 /// An operation of the order.

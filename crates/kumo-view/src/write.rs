@@ -50,7 +50,7 @@ pub struct WriteGuard<'a> {
     clock_offset_ms: i64,
     may_lack_own_writes: bool,
     lost_attempt_time_ms: Option<i64>,
-    restrictions: Option<Arc<[String]>>,
+    restrictions: Arc<[crate::Restriction]>,
     writer_role_start: u64,
     _lock: MutexGuard<'a, ()>,
     published: Arc<Published>,
@@ -94,7 +94,7 @@ impl<'a> WriteGuard<'a> {
             clock_offset_ms: 0,
             may_lack_own_writes,
             lost_attempt_time_ms: None,
-            restrictions: may_lack_own_writes.then(|| shared.restrictions.read().clone()),
+            restrictions: shared.restrictions.read()[usize::from(may_lack_own_writes)].clone(),
             writer_role_start: readers[0].find_writer_role_start(&header.writer),
             readers,
             _lock: lock,
@@ -296,7 +296,7 @@ impl<'a> WriteGuard<'a> {
             outcome,
             &self.writer,
             &self.readers[0],
-            self.restrictions.as_deref().unwrap_or_default(),
+            &self.restrictions,
         )
     }
 
@@ -405,7 +405,7 @@ impl<'a> WriteGuard<'a> {
             has_unconfirmed_clock: self.has_unconfirmed_clock,
             may_lack_own_writes: self.may_lack_own_writes,
             lost_attempt_time_ms: self.lost_attempt_time_ms,
-            restrictions: self.restrictions.as_deref().unwrap_or_default(),
+            restrictions: &self.restrictions,
             writer_role_start: self.writer_role_start,
             latest,
             confirmed,

@@ -33,20 +33,29 @@ pub(crate) const REMOVAL_NOTE: &[u8] =
 /// Earlier values of a row of [`Table::MemberSites`], each with the last [`ProtectionRow::sequence_number`] before its change.
 pub(crate) type ReplacedLimits = Vec<(u64, Option<Vec<u8>>)>;
 
-/// Returns the [`ProtectionRow::site_mask`] of the sites that have a stock row of `item`.
-pub(crate) fn compute_site_mask(rows: &dyn Rows, item: &[u8]) -> Result<u64, ViewError> {
-    let mut mask = 0;
+/// Returns the [`ProtectionRow::site_mask`] and the encoded hashes of the sites that have a stock row of `item`.
+pub(crate) fn observe_sites(rows: &dyn Rows, item: &[u8]) -> Result<(u64, Vec<u8>), ViewError> {
+    let (mut mask, mut site_hashes) = (0, Vec::new());
     for site in list_stock_sites(rows)? {
+        let mut has_stock = false;
         scan_prefix(
             rows,
             &Table::Stock.encode_key(&[&site, item, b""]),
             |_, _| {
-                mask |= ProtectionRow::compute_site_bit(&site);
+                has_stock = true;
                 Ok(())
             },
         )?;
+        if has_stock {
+            mask |= ProtectionRow::compute_site_bit(&site);
+            write_integer(
+                &mut site_hashes,
+                tag::COUNTS,
+                ProtectionRow::hash_site(&site),
+            );
+        }
     }
-    Ok(mask)
+    Ok((mask, site_hashes))
 }
 
 /// Why the stock that preceded a protection cannot be spent yet.
@@ -111,8 +120,11 @@ impl Planner<'_> {
         else {
             return Ok(None);
         };
-        let stamp = self.read_stamp(Table::FirstGrant, [item, site])?;
-        Ok((stamp != Some(protection.stamp)).then_some(protection))
+        if self.read_stamp(Table::FirstGrant, [item, site])? == Some(protection.stamp) {
+            return Ok(None);
+        }
+        let site_hashes = self.rows.get(&Table::FirstGrant.encode_key(&[item, b""]))?;
+        Ok(ProtectionRow::is_site_listed(site_hashes.as_deref(), site).then_some(protection))
     }
 
     /// Returns the current and former members that may have written at `site` before they had `protection`.
@@ -189,12 +201,16 @@ impl Planner<'_> {
         if initial_roles.contains(Role::Writer) {
             return true;
         }
+        let next_count =
+            (protection.confirmed_count).map_or(u64::MAX, |count| count.saturating_add(1));
+        if !membership.has_role_before(&member.key, Role::Writer, next_count) {
+            return false;
+        }
         match membership.find_role_start(&member.key, Role::Writer, u64::MAX) {
             Some(start) => self.periods.find_period(start) <= protection.period,
             None => {
-                membership.has_ever_had_role(&member.key, Role::Writer)
-                    && (membership.is_removed_after(&member.key, count)
-                        || initial_roles.is_empty() && !member.roles.is_empty())
+                membership.is_removed_after(&member.key, count)
+                    || initial_roles.is_empty() && !member.roles.is_empty()
             }
         }
     }
@@ -297,20 +313,23 @@ impl Planner<'_> {
 
     pub(super) fn plan_acknowledgements(&self) -> Result<Vec<Vec<u8>>, ViewError> {
         let (mut operations, policies) = (Vec::new(), self.policies);
-        // Nobody waits for a hub that owns every site.
-        let is_sole_owner = policies.default_owner == self.writer
-            && policies.owners.values().all(|owner| owner == self.writer);
-        let member = (self.membership.find_member(self.writer))
-            .filter(|member| !(is_sole_owner && member.roles.contains(Role::Confirmer)));
-        let Some(member) = member else {
+        let Some(member) = self.membership.find_member(self.writer) else {
             return Ok(operations);
         };
+        let is_default_owner = policies.default_owner == self.writer;
+        // Nobody waits for a hub that owns every site.
+        let is_awaited = !(is_default_owner
+            && policies.owners.values().all(|owner| owner == self.writer)
+            && member.roles.contains(Role::Confirmer));
         for (item, protection) in &policies.protections {
             if protection.site_mask != 0
                 && let Some(role_start) = self.find_first_role_start(member, protection)
-                && !self.has_acknowledged(member, item, protection)?
+                && let has_acknowledged = self.has_acknowledged(member, item, protection)?
+                && (is_awaited && !has_acknowledged
+                    || is_default_owner && self.lacks_confirmed_count(item, protection)?)
             {
-                if self.role_start > role_start.max(protection.checkpoint_count)
+                if !has_acknowledged
+                    && self.role_start > role_start.max(protection.checkpoint_count)
                     && !self.plan_loss_recounts(member, item, &mut operations)?
                 {
                     continue;
@@ -323,6 +342,22 @@ impl Planner<'_> {
             }
         }
         Ok(operations)
+    }
+
+    /// Whether `protection` is confirmed, and no acknowledgement says so. Until one does, a new member prolongs the wait.
+    fn lacks_confirmed_count(
+        &self,
+        item: &[u8],
+        protection: &ProtectionRow,
+    ) -> Result<bool, ViewError> {
+        if protection.confirmed_count.is_some() {
+            return Ok(false);
+        }
+        let value = self
+            .rows
+            .get_confirmed(&Table::Protection.encode_key(&[item]))?;
+        let row: Option<ProtectionRow> = value.as_deref().map(decode_record).transpose()?;
+        Ok(row.is_some_and(|row| row.stamp == protection.stamp))
     }
 
     /// Flags the rows of `item` that wait for this node's `member`, which may have issued them as unprotected in lost

@@ -99,8 +99,10 @@ pub(crate) fn visit_entry<'a, const CHECK_TEXT: bool>(
 impl Operation<'_> {
     /// Returns the operation as its client wrote it.
     pub(crate) fn remove_recorded_fields(mut self) -> Self {
-        if matches!(self.action, Action::Move(_) | Action::EndHandoff(_))
-            && self.fields.len() > self.client_length
+        if matches!(
+            self.action,
+            Action::Move(_) | Action::EndHandoff(_) | Action::SetPolicy(Policy::SetItem { .. })
+        ) && self.fields.len() > self.client_length
         {
             let mut decoder = Decoder::<false>(FieldReader {
                 input: &self.fields[..self.client_length],
@@ -528,6 +530,7 @@ impl<'a, const CHECK_TEXT: bool> Decoder<'a, CHECK_TEXT> {
                     item,
                     row,
                     keeps_protection,
+                    site_hashes: &[],
                 }
             }
             tag::SITE_SET => {

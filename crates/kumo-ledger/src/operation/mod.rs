@@ -257,11 +257,13 @@ impl<'a> Target<'a> {
 #[derive(Clone)]
 #[allow(missing_docs)]
 pub enum Policy<'a> {
-    /// `keeps_protection` is set if the operation omits `protected`.
+    /// `keeps_protection` is set if the operation omits `protected`. `site_hashes` has the encoded hashes of the sites
+    /// at which the writer of a new protection saw the item, unless it recorded only their mask.
     SetItem {
         item: &'a [u8],
         row: ItemRow<'a>,
         keeps_protection: bool,
+        site_hashes: &'a [u8],
     },
     SetSite(&'a [u8], SiteRow<'a>),
     /// `expires_on` counts the days since 1970.

@@ -6,7 +6,7 @@ use kumo_log::field::{write_bytes, write_integer};
 
 use super::decode::{read_lines, read_lot};
 use super::{
-    Action, HandoffEnd, Line, Lines, Malformed, Movement, MovementKind, Operation, Target,
+    Action, HandoffEnd, Line, Lines, Malformed, Movement, MovementKind, Operation, Policy, Target,
 };
 use crate::rows::{RecountCauses, TransitLine};
 use crate::{MAX_QUANTITY, tag};
@@ -171,6 +171,9 @@ impl<'a> Operation<'a> {
             Action::Count(count) => {
                 count.observed_counts = reader.read_optional_amount(tag::COUNTS)?.unwrap_or(0)
             }
+            Action::SetPolicy(Policy::SetItem { site_hashes, .. }) => {
+                *site_hashes = read_hashes(reader)?
+            }
             _ => {}
         }
         if !reader.input.is_empty() {
@@ -223,6 +226,10 @@ impl<'a> Operation<'a> {
                     facts.write(output);
                 }
             }
+            Action::SetPolicy(Policy::SetItem { site_hashes, .. }) => {
+                facts.write(output);
+                output.extend_from_slice(site_hashes);
+            }
             _ => facts.write(output),
         }
         let causes = Some(self.observed.recount_causes.bits().into()).filter(|&bits| bits != 0);
@@ -244,6 +251,15 @@ impl<'a> Operation<'a> {
     }
 }
 
+/// Returns the bytes of the next fields with [`tag::COUNTS`].
+fn read_hashes<'a, const CHECK_TEXT: bool>(
+    reader: &mut FieldReader<'a, CHECK_TEXT>,
+) -> Result<&'a [u8], Malformed> {
+    let start = reader.input;
+    while reader.read_optional_amount(tag::COUNTS)?.is_some() {}
+    Ok(&start[..start.len() - reader.input.len()])
+}
+
 impl Target<'_> {
     pub(crate) fn encode(&self, output: &mut Vec<u8>) {
         write_integer(output, tag::LIST_LENGTH, self.operations.len() as u64);
@@ -263,9 +279,7 @@ impl<'a> Movement<'a> {
         reader: &mut FieldReader<'a, CHECK_TEXT>,
     ) -> Result<(), Malformed> {
         if let MovementKind::AcknowledgeLoss(_, receipts) = &mut self.kind {
-            let start = reader.input;
-            while reader.read_optional_amount(tag::COUNTS)?.is_some() {}
-            receipts.0 = &start[..start.len() - reader.input.len()];
+            receipts.0 = read_hashes(reader)?;
         }
         if self.options.is_first_expiring && reader.has_next(tag::LIST_LENGTH) {
             self.read_selected_lots(reader)?;

@@ -1,28 +1,57 @@
 //! Refuses to take protected stock from a member that may still spend it offline.
 
-use kumo_view::{Rows, ViewError, Writer};
+use kumo_view::{Refusal, Restriction, Rows, ViewError, Writer};
 
 use super::Preparer;
 use crate::escrow::{Obstacle, find_obstacle};
 use crate::operation::{Action, DecisionKind, Observed, decode_operations};
 use crate::reason::NOT_OWNER;
 use crate::rows::{
-    EscrowRow, ItemRow, RecountCauses, Reservation, SiteLimits, StockKey, Table, compute_key_id,
-    decode_record, format_share_name,
+    EscrowRow, ItemRow, ProtectionRow, RecountCauses, Reservation, SiteLimits, StockKey, Table,
+    compute_key_id, decode_record, format_share_name,
 };
 use crate::rules::{describe_stock, quote_name};
+
+const LOST_PROTECTION_PROBLEM: &str = "this node has lost the write that protected it; reach a hub";
 
 /// Whether the entry `bytes` takes, reserves or releases protected stock without `override_escrow`.
 pub(crate) fn takes_protected_stock(
     bytes: &[u8],
     rows: &dyn Rows,
-    restrictions: &[String],
+    restrictions: &[Restriction],
 ) -> Result<bool, ViewError> {
-    let (mut item_keys, mut has_restricted_item) = (Vec::new(), false);
-    let mut add_item = |item: &[u8]| {
-        has_restricted_item |= is_restricted(restrictions, item);
-        item_keys.push(Table::Item.encode_key(&[item]));
-    };
+    let items = list_claimed_items(bytes, Some(rows))?;
+    for item in &items {
+        let value = rows.get(&Table::Protection.encode_key(&[item]))?;
+        let protection = value.as_deref().map(decode_record).transpose()?;
+        if lacks_protection(restrictions, item, protection) {
+            return Ok(true);
+        }
+    }
+    has_protected_item(
+        items.iter().map(|item| Table::Item.encode_key(&[item])),
+        rows,
+    )
+}
+
+/// Refuses the entry `bytes` in a view with earlier rules, if it claims an item whose protection the node has lost.
+pub(crate) fn find_earlier_refusal(bytes: &[u8], restrictions: &[Restriction]) -> Option<Refusal> {
+    restrictions.first()?;
+    let items = list_claimed_items(bytes, None).ok()?;
+    let item = (items.iter()).find(|item| lacks_protection(restrictions, item, None))?;
+    Some(Refusal {
+        reason: NOT_OWNER,
+        message: format!(
+            "{} is protected, and {LOST_PROTECTION_PROBLEM}",
+            quote_name(item)
+        ),
+    })
+}
+
+/// Returns the items that the entry `bytes` takes or reserves without `override_escrow`, or releases in `rows`.
+fn list_claimed_items(bytes: &[u8], rows: Option<&dyn Rows>) -> Result<Vec<Vec<u8>>, ViewError> {
+    let mut items = Vec::new();
+    let mut add_item = |item: &[u8]| items.push(item.to_vec());
     for operation in decode_operations(bytes).unwrap_or_default() {
         match operation.action {
             Action::Move(movement)
@@ -43,19 +72,28 @@ pub(crate) fn takes_protected_stock(
                 }
             }
             Action::ReleaseReservation(name) => {
-                if let Some(value) = rows.get(&Table::Reservation.encode_key(&[name]))? {
+                if let Some(rows) = rows
+                    && let Some(value) = rows.get(&Table::Reservation.encode_key(&[name]))?
+                {
                     add_item(Reservation::decode(&value)?.stock.item);
                 }
             }
             _ => {}
         }
     }
-    Ok(has_restricted_item || has_protected_item(item_keys, rows)?)
+    Ok(items)
 }
 
-/// Whether `item` was protected before this node lost data.
-fn is_restricted(restrictions: &[String], item: &[u8]) -> bool {
-    (restrictions.binary_search_by(|name| name.as_bytes().cmp(item))).is_ok()
+/// Whether the stored `restrictions` protect `item` since a start that a view with the row `protection` may lack.
+fn lacks_protection(
+    restrictions: &[Restriction],
+    item: &[u8],
+    protection: Option<ProtectionRow>,
+) -> bool {
+    Restriction::find_version(restrictions, item).is_some_and(|version| match protection {
+        Some(row) => version % 2 == 1 && version > row.version,
+        None => version % 2 == 1 || version == 0,
+    })
 }
 
 /// Whether the entry `bytes` names a protected row of a site that `writer` may not use. Its rejection would flag that
@@ -118,14 +156,23 @@ impl Preparer<'_> {
         stock: StockKey<'_>,
         reservation: Option<&[u8]>,
     ) -> Result<bool, ViewError> {
-        let is_owner = (self.executor.is_escrow_owner(stock))
-            .or_else(|| is_restricted(self.view.restrictions, stock.item).then_some(false));
+        let restrictions = self.view.restrictions;
+        let is_protection_lost = Restriction::find_version(restrictions, stock.item).is_some()
+            && lacks_protection(
+                restrictions,
+                stock.item,
+                self.executor.find_protection(stock.item),
+            );
+        let is_owner =
+            (self.executor.is_escrow_owner(stock)).or(is_protection_lost.then_some(false));
         let Some(is_owner) = is_owner else {
             return Ok(true);
         };
         let takes_unreserved_stock = is_owner && reservation.is_none();
         let problem = if self.view.may_lack_own_writes {
             Some("this node may have lost writes that spent it; reach a hub")
+        } else if is_protection_lost {
+            Some(LOST_PROTECTION_PROBLEM)
         } else if takes_unreserved_stock && self.has_unconfirmed_escrow(stock.site)? {
             Some("the transfer of its escrow to this member is not confirmed; reach a hub")
         } else {

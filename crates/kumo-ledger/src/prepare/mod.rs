@@ -15,9 +15,12 @@ use std::collections::BTreeSet;
 use kumo_log::field::write_integer;
 use kumo_view::{Context, Preparation, Transaction, ViewError, WriterView};
 
-pub(crate) use self::escrow::{names_foreign_protected_stock, takes_protected_stock};
+pub(crate) use self::escrow::{
+    find_earlier_refusal, names_foreign_protected_stock, takes_protected_stock,
+};
 use crate::operation::{
-    Action, Instance, MovementKind, Observed, ObservedReceipts, Operation, TaskChange, visit_entry,
+    Action, Instance, MovementKind, Observed, ObservedReceipts, Operation, Policy, TaskChange,
+    visit_entry,
 };
 use crate::rows::{Reservation, StockKey, Table, Task};
 use crate::rules::Executor;
@@ -90,7 +93,7 @@ impl Preparer<'_> {
         type_value: u64,
     ) -> Result<(), ViewError> {
         // The operation borrows names from these.
-        let (transit, lots, receipts);
+        let (transit, lots, receipts, encoded_hashes);
         let mut target_bytes = Vec::new();
         let input_counter = operation.observed.counter;
         let planned_quantity =
@@ -144,7 +147,18 @@ impl Preparer<'_> {
                 self.observe_decision(decision, target, input_counter, observed)?;
                 decision::embed_ended_offers(decision, self.bytes);
             }
-            Action::SetPolicy(policy) if is_statement => self.observe_statement(policy, observed),
+            Action::SetPolicy(policy) if is_statement => {
+                self.observe_statement(policy, observed)?
+            }
+            Action::SetPolicy(Policy::SetItem {
+                item,
+                row,
+                site_hashes,
+                ..
+            }) if row.is_protected => {
+                encoded_hashes = self.observe_protection(item, observed)?;
+                *site_hashes = &encoded_hashes;
+            }
             Action::SetPolicy(policy) => self.observe_policy(policy, observed)?,
             Action::Reserve { stock, .. } => {
                 let is_accepted = self.check_spender(*stock, None)?;

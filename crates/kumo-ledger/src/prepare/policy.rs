@@ -5,14 +5,50 @@ use kumo_view::ViewError;
 use super::Preparer;
 use crate::operation::{Instance, Observed, Policy};
 use crate::reason::NOT_FOUND;
-use crate::rows::{HoldRow, ItemRow, LotRow, SiteLimits, SiteRow, Table, compute_key_id};
+use crate::rows::{
+    HoldRow, ItemRow, LotRow, ProtectionRow, SiteLimits, SiteRow, Table, compute_key_id,
+    decode_record,
+};
 
 impl Preparer<'_> {
     /// Records the protection that an acknowledgement means.
-    pub(super) fn observe_statement(&mut self, policy: &Policy<'_>, observed: &mut Observed) {
+    pub(super) fn observe_statement(
+        &mut self,
+        policy: &Policy<'_>,
+        observed: &mut Observed,
+    ) -> Result<(), ViewError> {
         if let Policy::SetItem { item, .. } = *policy {
             observed.counter = self.executor.find_protection(item).map(|row| row.stamp);
+            let value = self
+                .view
+                .confirmed
+                .get(&Table::Protection.encode_key(&[item]))?;
+            let row: Option<ProtectionRow> = value.as_deref().map(decode_record).transpose()?;
+            observed.instance = row.map(|row| Instance::Stamp(row.stamp));
         }
+        Ok(())
+    }
+
+    /// If this operation starts the protection of `item`, records the mask of the sites that have it, and returns their hashes.
+    pub(super) fn observe_protection(
+        &mut self,
+        item: &[u8],
+        observed: &mut Observed,
+    ) -> Result<Vec<u8>, ViewError> {
+        let old_row = self
+            .executor
+            .find_record::<ItemRow<'_>>(Table::Item, &[item]);
+        if old_row.is_some_and(|row| row.is_protected) || !self.executor.has_rules_6() {
+            return Ok(Vec::new());
+        }
+        let (mask, mut site_hashes) = crate::escrow::observe_sites(self.view.latest, item)?;
+        observed.counter = Some(mask);
+        // The mask suffices for safety, and a large batch must fit in its entry.
+        if self.output.len() + site_hashes.len() + self.bytes.len() > kumo_log::MAX_ENTRY_BYTES / 2
+        {
+            site_hashes.clear();
+        }
+        Ok(site_hashes)
     }
 
     /// Refuses a new `owner` of `site` that no member has had as its name, unless a site limit announces it.
@@ -50,15 +86,6 @@ impl Preparer<'_> {
                     .map(Instance::Stamp);
                 for site in sites.unwrap_or_default().iter() {
                     self.check_name(Table::Site, site)?;
-                }
-            }
-            Policy::SetItem { item, row, .. } if has_rules_6 && row.is_protected => {
-                let old_row = self
-                    .executor
-                    .find_record::<ItemRow<'_>>(Table::Item, &[item]);
-                if !old_row.is_some_and(|row| row.is_protected) {
-                    observed.counter =
-                        Some(crate::escrow::compute_site_mask(self.view.latest, item)?);
                 }
             }
             Policy::SetSite(site, row) => {

@@ -1,9 +1,11 @@
 //! The rows that admins write. Each is a [record](super::decode_record).
 
+use kumo_log::field::Value;
 use kumo_view::{Rows, ViewError};
 use serde::{Deserialize, Serialize};
 
 use super::Table;
+use crate::names::iter_fields;
 
 /// How many policies of each kind are in force. A movement reads no row of a kind that has none.
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
@@ -49,6 +51,10 @@ pub struct ProtectionRow {
     pub period: i64,
     /// The number of protections of existing stock up to that entry.
     pub sequence_number: u64,
+    /// Grows with each start and end of the item's protection. It is odd after a start.
+    pub version: u64,
+    /// A checkpoint count at which that entry was confirmed, once an acknowledgement has stated one.
+    pub confirmed_count: Option<u64>,
 }
 
 impl ProtectionRow {
@@ -60,6 +66,20 @@ impl ProtectionRow {
     /// Sites may share a bit. The mask fits in a recorded counter.
     pub(crate) fn compute_site_bit(site: &[u8]) -> u64 {
         1 << (xxhash_rust::xxh3::xxh3_64(site) % u64::from(crate::MAX_QUANTITY.ilog2()))
+    }
+
+    /// Tells the sites of one bit apart.
+    pub(crate) fn hash_site(site: &[u8]) -> u64 {
+        xxhash_rust::xxh3::xxh3_64(site) >> 43
+    }
+
+    /// Whether `site` is in `site_hashes`, the value of [`Table::FirstGrant`] with an empty site. Without one, it may be.
+    pub(crate) fn is_site_listed(site_hashes: Option<&[u8]>, site: &[u8]) -> bool {
+        let hash = Self::hash_site(site);
+        site_hashes.is_none_or(|bytes| {
+            iter_fields(bytes)
+                .any(|(_, value)| matches!(value, Value::Integer(other) if other == hash))
+        })
     }
 
     /// Whether `site` may have had stock before the protection.

@@ -28,6 +28,7 @@ impl Executor<'_> {
                 item,
                 mut row,
                 keeps_protection,
+                site_hashes,
             } => {
                 let slot = self.resolve_row(Table::Item, &[item]);
                 let old_row: ItemRow<'_> = self.read_record(slot).unwrap_or_default();
@@ -46,7 +47,8 @@ impl Executor<'_> {
                 self.transaction.put(slot, &codec::encode(&row));
                 if row.is_protected != was_protected && self.has_rules_6() {
                     let site_mask = observed.counter.unwrap_or(u64::MAX);
-                    self.record_protection(item, site_mask * u64::from(row.is_protected));
+                    self.record_protection(item, row.is_protected.then_some(site_mask));
+                    self.record_protected_sites(item, site_hashes);
                 }
                 if row.is_protected {
                     self.initialize_escrow(EscrowRow::DEFAULT_SITE, self.writer());

@@ -6,7 +6,7 @@ use super::{Executor, Mode};
 use crate::escrow::{
     ACKNOWLEDGEMENT_NOTE, HOLDER_LOSS_NOTE, LOSS_NOTE, REMOVAL_NOTE, REQUEST_NOTE, ReplacedLimits,
 };
-use crate::operation::{Action, Observed, Operation, Policy};
+use crate::operation::{Action, Instance, Observed, Operation, Policy};
 use crate::rows::{ProtectionRow, StockKey, Table, compute_key_id};
 
 /// The row of [`Table::Acknowledgement`] with the last [`ProtectionRow::sequence_number`]. No item has an empty name.
@@ -40,6 +40,15 @@ impl Executor<'_> {
                     [item, name.as_bytes()],
                     observed.counter,
                 );
+                if let Some(Instance::Stamp(stamp)) = observed.instance
+                    && let Some(mut row) = self.find_protection(item)
+                    && row.stamp == stamp
+                    && row.confirmed_count.is_none()
+                {
+                    row.confirmed_count = self.find_checkpoint_count();
+                    let slot = self.resolve_row(Table::Protection, &[item]);
+                    self.transaction.put(slot, &codec::encode(&row));
+                }
             }
             Policy::SetMemberSites { sites, .. } => {
                 let slot = self.resolve_row(Table::ShareRequest, &[self.writer()]);
@@ -97,8 +106,15 @@ impl Executor<'_> {
         }
     }
 
-    /// Records that the protection of `item` starts, with stock at the sites of `site_mask`, or ends with a mask of 0.
-    pub(super) fn record_protection(&mut self, item: &[u8], site_mask: u64) {
+    /// Records that the protection of `item` starts, with stock at the sites of `site_mask`, or ends without a mask.
+    pub(super) fn record_protection(&mut self, item: &[u8], site_mask: Option<u64>) {
+        let last_version = self.find_protection(item).map_or(0, |row| row.version);
+        // The rows have no version for a start under earlier rules.
+        let version = match site_mask {
+            Some(_) => last_version + 1,
+            None => (last_version | 1) + 1,
+        };
+        let site_mask = site_mask.unwrap_or(0);
         let mut sequence_number = 0;
         if site_mask != 0 {
             let slot = self.resolve_row(Table::Acknowledgement, &SEQUENCE_KEY);
@@ -107,6 +123,8 @@ impl Executor<'_> {
         }
         let row = ProtectionRow {
             sequence_number,
+            version,
+            confirmed_count: None,
             period: self.context.writer.periods.find_period(u64::MAX),
             stamp: self.compute_stamp(),
             checkpoint_count: self.find_checkpoint_count().unwrap_or(u64::MAX),
@@ -114,6 +132,15 @@ impl Executor<'_> {
         };
         let slot = self.resolve_row(Table::Protection, &[item]);
         self.transaction.put(slot, &codec::encode(&row));
+    }
+
+    /// Replaces the [hashes](ProtectionRow::is_site_listed) of the sites that had `item` before its protection.
+    pub(super) fn record_protected_sites(&mut self, item: &[u8], site_hashes: &[u8]) {
+        let slot = self.resolve_row(Table::FirstGrant, &[item, b""]);
+        match site_hashes {
+            [] => self.transaction.delete(slot),
+            _ => self.transaction.put(slot, site_hashes),
+        }
     }
 
     /// Keeps the [`Table::MemberSites`] value of `member` before its first change after each protection of existing stock.
@@ -146,7 +173,11 @@ impl Executor<'_> {
             .find_protection(key.item)
             .filter(|row| row.has_site(key.site)))?
         .stamp;
-        (self.find_record(Table::FirstGrant, &[key.item, key.site]) != Some(stamp)).then_some(stamp)
+        if self.find_record(Table::FirstGrant, &[key.item, key.site]) == Some(stamp) {
+            return None;
+        }
+        let slot = self.resolve_row(Table::FirstGrant, &[key.item, b""]);
+        ProtectionRow::is_site_listed(self.transaction.get(slot), key.site).then_some(stamp)
     }
 
     /// Whether a merge lets a claim take unreserved stock of `key`, because its writer may not have had the protection.

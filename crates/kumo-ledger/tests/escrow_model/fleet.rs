@@ -96,7 +96,7 @@ pub struct Fleet {
     pub checkpoints: Vec<Rc<State>>,
     pub trace: Vec<String>,
     /// What each node stores outside its disk.
-    restrictions: [Vec<String>; NODE_COUNT],
+    restrictions: [Vec<kumo_view::Restriction>; NODE_COUNT],
     views: [Option<(Disk, Rc<State>)>; NODE_COUNT],
 }
 

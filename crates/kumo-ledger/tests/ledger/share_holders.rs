@@ -403,3 +403,47 @@ fn late_delivery_that_a_removed_or_wiped_device_may_have_issued_needs_a_recount(
         assert!(view.get_row(["north", "rice", "A"]).needs_recount());
     }
 }
+
+#[test]
+fn protection_does_not_wait_at_a_site_that_never_had_the_item() {
+    let mut view = View::new();
+    view.join_device("ana", 1, Some("north"));
+    view.enrol_device("laptop", 2);
+    for index in 0..400 {
+        let fields = json!({"site": format!("camp-{index}"), "quantity": 1});
+        view.write("admin", build_stock("receive", fields));
+    }
+    view.write("admin", build_protection(true));
+    view.write("admin", build_stock("receive", json!({"quantity": 100})));
+    view.run_planners(&["admin", "ana"]);
+    view.write("ana", build_issue(1));
+    let issue = build_stock("issue", json!({"site": "camp-399", "quantity": 1}));
+    assert!(
+        view.assert_refused("admin", issue, "not_owner")
+            .contains("`laptop`")
+    );
+}
+
+#[test]
+fn protection_does_not_wait_for_a_member_that_was_enrolled_after_its_confirmation() {
+    let mut view = View::new().with_stock(100);
+    view.join_device("ana", 1, Some("north"));
+    view.write(
+        "admin",
+        json!({"type": "site.set", "site": "north", "escrow_owner": "ana"}),
+    );
+    view.write("admin", build_protection(true));
+    view.run_planners(&["admin", "ana"]);
+    view.write("ana", build_issue(1));
+    let laptop = Member {
+        name: "laptop".into(),
+        key: kumo_log::Keypair::from_seed([2; 32]).public_key(),
+        roles: [Role::Writer].into(),
+    };
+    let changes = [Change::Put(laptop), Change::Remove("laptop".into())];
+    for (change, checkpoint_count) in changes.into_iter().zip(1..) {
+        view.membership = view.membership.apply(&[change], checkpoint_count).unwrap();
+        view.run_planners(&["admin", "ana"]);
+        view.write("ana", build_issue(1));
+    }
+}

@@ -134,6 +134,21 @@ impl Graph {
         tails.map(|tail| tail.header.writer).collect()
     }
 
+    /// The stored end of each log of `writer` whose first staged entry follows a checkpoint that this chain lacks.
+    pub fn list_ends_after_unknown_checkpoints(&self, writer: &PublicKey) -> Vec<Head> {
+        let tails = self.iter_active_tails().filter(|tail| {
+            tail.header.writer == *writer
+                && matches!(
+                    self.waits.reasons.get(&tail.slot),
+                    Some(Wait::Checkpoints(_) | Wait::OtherChain)
+                )
+        });
+        Vec::from_iter(tails.map(|tail| Head {
+            log: tail.id,
+            length: tail.lengths.stored,
+        }))
+    }
+
     /// The logs whose first staged entry waits for `log`.
     pub fn iter_waiting_logs(&self, log: &LogId) -> impl Iterator<Item = LogId> {
         let waits = self.waits.iter_by_head(*log, u64::MAX);

@@ -1,5 +1,6 @@
 //! This node's own logs, and what it concludes from its disk at a start.
 
+pub(crate) mod abandoned_checkpoints;
 pub(crate) mod displaced_entries;
 mod entry_builder;
 pub(crate) mod entry_restoration;

@@ -31,6 +31,7 @@ use crate::{
     },
     fleet::{FleetMonitor, MemberProfile, links::LinkMonitor, stall_report::StallMonitor},
     local_log::{
+        abandoned_checkpoints::Reattachment,
         displaced_entries::{publish_detached_entries, publish_displacements},
         hub_reads::ReadGate,
         idempotency::reload::KeyReload,
@@ -78,6 +79,7 @@ pub struct Replica {
     lag: CheckpointLag,
     links: LinkMonitor,
     loss_recovery: LossRecovery,
+    reattachment: Reattachment,
     maintenance: StorageMaintenance,
     member_updates: MemberUpdates,
     membership: MembershipChanges,
@@ -133,6 +135,7 @@ impl Replica {
             lag: CheckpointLag::default(),
             links: LinkMonitor::default(),
             loss_recovery: LossRecovery::open(&storage, &view),
+            reattachment: Reattachment::default(),
             maintenance: StorageMaintenance::default(),
             member_updates: MemberUpdates::default(),
             membership: MembershipChanges::default(),

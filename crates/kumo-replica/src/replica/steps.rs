@@ -130,12 +130,17 @@ impl Replica {
             Step::ExchangeImportNotices => {
                 self.import_notices.advance(context, &mut self.readiness)
             }
-            Step::RecoverFromLoss => (self.loss_recovery).advance(
-                context,
-                &self.view,
-                &mut self.writer,
-                &mut self.readiness,
-            ),
+            Step::RecoverFromLoss => {
+                if self.readiness.is_writable() {
+                    self.reattachment.advance(context, &mut self.writer);
+                }
+                (self.loss_recovery).advance(
+                    context,
+                    &self.view,
+                    &mut self.writer,
+                    &mut self.readiness,
+                )
+            }
             Step::UpdateGuarantees => match self.readiness.pending_loss {
                 Some(_) => self.view.set_guarantees_suspended(true),
                 None => self.writer.update_guarantees(&context.storage),
