@@ -59,6 +59,13 @@ def remove_recorded_fields(operation):
     }
 
 
+def remove_reason_messages(rows):
+    """Releases word one recount reason differently, so only its code is comparable during an upgrade."""
+    for row in rows:
+        for reason in row.get("recount_reasons", ()):
+            reason.pop("message", None)
+
+
 def load_record(directory):
     records = [
         json.loads(line) for path in directory.glob("record-*.jsonl") for line in path.read_text().split("\n")[:-1]
@@ -87,6 +94,8 @@ class Checker:
         for record in self.records:
             if record["kind"] == "status" and record["status"] == 200 and record["result"]["state"] != "ready":
                 record.pop("lengths", None)  # A node without a view reports lengths of 0.
+            if record["kind"] in ("rows", "annex") and self.final["options"]["upgrade_from"]:
+                remove_reason_messages(record["result"] or ())
             self.by_kind[record["kind"]].append(record)
             if "node" in record:
                 self.by_node[record["node"]].append(record)
@@ -161,6 +170,11 @@ class Checker:
             ):
                 effective_entries.append(entry)
         return effective_entries
+
+    def is_destroyed(self, entry_id):
+        """Whether the order lacks `entry_id`, or has its placeholder. That of a revoked writer has no reason `waived`."""
+        entry = self.by_id.get(entry_id)
+        return not entry or entry["reason"] == "waived" or entry.get("request") == {"type": "placeholder"}
 
     def has_fault(self, node, start, end, faults=PROCESS_FAULTS):
         return any(
@@ -400,6 +414,7 @@ class Checker:
         )
         self.membership_history = [(0, dict(members))]
         ledger.rules_version = 5 if self.final["options"]["upgrade_from"] else 6
+        self.raise_length = float("inf") if self.final["options"]["upgrade_from"] else 0
         for record in self.by_kind["rows"] + self.by_kind["tail"] + self.by_kind["members"]:
             if "lengths" in record and (record["kind"] != "rows" or record["lengths"][0] == record["lengths"][1]):
                 reads[record["lengths"][0]].append(record)
@@ -421,7 +436,7 @@ class Checker:
                     if change["type"] == "member.put":
                         members[change["name"]], ledger.keys[change["name"]] = change["roles"], change["public_key"]
                     elif change["type"] == "rules.set":
-                        ledger.rules_version = change["version"]
+                        ledger.rules_version, self.raise_length = change["version"], min(self.raise_length, length)
                 pending_changes = []
                 self.membership_history.append((length, dict(members)))
             for record in reads.get(length, ()):
@@ -544,17 +559,68 @@ class Checker:
                 "a guaranteed entry is applied",
                 entry["reason"] in (None, "duplicate"),
                 (receipt, entry, record),
-                lambda: {
-                    "waived": labels.WAIVER,
-                    "writer_revoked": labels.REVOKED_ISSUE,
-                    "site_not_allowed": labels.LOST_SITE,
-                }.get(entry["reason"]),
+                lambda: (
+                    self.explain_lost_site(entry, [entry["operation"].get("site")])
+                    if entry["reason"] == "site_not_allowed"
+                    else {"waived": labels.WAIVER, "writer_revoked": labels.REVOKED_ISSUE}.get(entry["reason"])
+                ),
             )
+
+    def list_unseen_operations(self, entry, kind):
+        """Returns the applied operations of type `kind` that precede `entry`, and that its writer lacked as confirmed."""
+        return [
+            other["operation"]
+            for other in self.history[self.checkpoint_ends[entry["checkpoint_count"]] : entry["position"]]
+            if other["kind"] == "operation" and other["operation"]["type"] == kind and other["reason"] is None
+        ]
+
+    def has_missed_release(self, entry):
+        """Whether a release that the writer of the issue `entry` lacked as confirmed ended the reservation that it drew on."""
+        issue = entry["operation"]
+        share_names = {
+            operation["reservation"]
+            for other in self.history[: entry["position"]]
+            if other["kind"] == "operation"
+            and (operation := other["operation"])["type"] == "stock.reserve"
+            and operation.get("holder") == entry["writer"]
+            and all(operation.get(field) == issue.get(field) for field in ("site", "item", "lot"))
+        }
+        names = {issue["reservation"]} if "reservation" in issue else share_names
+        return any(release["reservation"] in names for release in self.list_unseen_operations(entry, "stock.release"))
+
+    def explain_lost_site(self, entry, sites):
+        """Explains `site_not_allowed` for an outflow that passed the precheck, and that changes the stock of `sites`.
+
+        A guaranteed issue must also have lost its reservation: to a release, or to draws that its node has lost.
+        """
+        operation, writer = entry["operation"], entry["writer"]
+        if not any(
+            limit["member"] == writer
+            and limit.get("note") != SHARE_REQUEST_NOTE
+            and not set(sites) <= set(limit.get("sites") or sites)
+            for limit in self.list_unseen_operations(entry, "member.set_sites")
+        ):
+            return None
+        if operation["type"] != "stock.issue" or not operation.get("observed_guaranteed"):
+            return labels.LOST_SITE
+        if entry["position"] < self.raise_length:
+            return labels.EARLIER_RULES
+        return (self.has_missed_release(entry) or self.has_lost_data(writer, 0)) and labels.LOST_SITE
 
     def explain_repetition(self, entries, first_attempt):
         """A retry that the view cannot recognize is documented to be a conflict, or to flag its rows."""
         if not self.has_lost_data(entries[0]["writer"], first_attempt["start"]):
             return None
+        # The node accepted both attempts while the issued key was valid, but the later one was merged after its expiry.
+        if (
+            first_attempt["is_issued"]
+            and len(entries) == 2
+            and self.find_period(entries[1]["position"])
+            > self.find_period_at(entries[0]["writer"], first_attempt["start"] - 2, min) + 1
+            and not entries[1]["operation"]["type"].startswith(("kv.", "task."))
+            and self.has_flagged_rows(entries[1]["operation"])
+        ):
+            return labels.FORGOTTEN_KEY
         if any(entry["reason"] for entry in entries[1:]):
             return (
                 labels.FORGOTTEN_KEY
@@ -567,12 +633,34 @@ class Checker:
             return labels.REPEATED_RETRY
         return not first_attempt["is_issued"] and labels.FORGOTTEN_KEY
 
+    def has_flagged_rows(self, operation):
+        """Whether the final rows of `operation` need a recount, at the sites where no count clears that flag."""
+        flagged_rows = {(row["site"], row["item"]) for row in self.lists["stock"] if row.get("needs_recount")}
+        return all(
+            (inner[field], inner["item"]) in flagged_rows
+            for inner in operation.get("operations", [operation])
+            for field in ("site", "from", "to")
+            if field in inner and "item" in inner and is_modelled_site(inner[field])
+        )
+
     def explain_refused_retry(self, records, retry):
         """Explains the 422 that `retry` gets from a node which has lost the key, and has then saved another body under it."""
         return (
             retry["status"] == 422
             and any(record["role"] == "mismatch" and record["status"] in (0, 200) for record in records)
             and labels.LOST_KEY
+        )
+
+    def explain_rejected_replay(self, receipts):
+        """Explains the receipts of entries that their writer rejected as `duplicate`, and the merge as `writer_revoked`."""
+        entries = [self.by_id[receipt[0]] for receipt in receipts if receipt[0] in self.by_id]
+        return (
+            all(
+                entry.get("request") == {"type": "duplicate"} and entry["reason"] in ("duplicate", "writer_revoked")
+                for entry in entries
+                if entry["writer_outcome"] != "applied"
+            )
+            and labels.REVOKED_DUPLICATE
         )
 
     def is_reversed_retry(self, entry, by_note):
@@ -755,7 +843,7 @@ class Checker:
                         and labels.NO_CONVERGENCE
                     ),
                 )
-                is_destroyed = self.by_id.get(receipts[0][0], {"reason": "waived"})["reason"] == "waived"
+                is_destroyed = self.is_destroyed(receipts[0][0])
                 if is_destroyed:
                     self.destroyed_keys.add(key)
                 if (
@@ -787,6 +875,7 @@ class Checker:
                             if receipt[0] in self.by_id and not is_destroyed
                         ),
                         record,
+                        lambda: self.explain_rejected_replay(receipts),
                     )
                 if timeout := re.search(r"timeout_ms=(\d+)", record["query"]):
                     self.check(
@@ -1740,17 +1829,15 @@ class Checker:
                         record,
                     )
                 for first, last in (record["kept_ranges"] or ()) if status == 200 and self.final["converged"] else ():
-                    reasons = [
-                        self.by_id.get(f"{log[:10]}:{index}", {"reason": "waived"})["reason"]
-                        for index in range(first, last + 1)
-                    ]
+                    is_kept = not any(self.is_destroyed(f"{log[:10]}:{index}") for index in range(first, last + 1))
                     # A node that has already signed its placeholders advises adjacent ranges, which include them.
                     is_adjacent = [last + 1] in [other[:1] for other in record["kept_ranges"]]
                     self.check(
                         "G2",
                         "the writes that a waiver keeps are confirmed",
-                        "waived" not in reasons or is_adjacent,
+                        is_kept or is_adjacent,
                         record,
+                        lambda: writer and self.has_lost_own_writes(writer, record["start"]) and labels.DESTROYED_WRITE,
                     )
 
     def check_upgrade(self):

@@ -83,56 +83,70 @@ class EscrowChecker:
         )
 
     def has_missed_deduction(self, step):
-        """Whether another member's count, which the writer of `step` lacked as confirmed, reduced the row before its position.
+        """Whether another member's count, which the writer of `step` lacked as confirmed, took units before its position.
 
-        Such a count also deducts the issues from shares that it has not seen, while those units are still reserved.
+        A count that reduced the row has deducted the goods of `step` if it was made later. For a new owner, any such count
+        also deducts the issues from shares that it has not seen, while those units are still reserved.
+        Any count makes a concurrent reversal skip the row, so the units that the writer has returned are missing.
         """
-        entry = step["entries"][0]
+        entry, steps = step["entries"][0], self.steps[step["site"], step["item"], step["lot"]]
         seen_length = self.checker.checkpoint_ends[entry["checkpoint_count"]]
+        is_new_owner = self.transfer_positions.get((step["site"], step["writer"]), float("inf")) < entry["position"]
+        return_positions = [
+            reversal["position"]
+            for other in steps
+            if other["action"] == "return" and other["writer"] == step["writer"]
+            for reversal in other["entries"]
+        ]
         return any(
             seen_length <= count["position"] < entry["position"]
             and count["reason"] is None
             and count["writer"] != entry["writer"]
-            and count["operation"]["counted"] < count["operation"].get("observed_quantity", 0)
-            for other in self.steps[step["site"], step["item"], step["lot"]]
+            and (
+                count["operation"]["counted"] < count["operation"].get("observed_quantity", 0)
+                and (is_new_owner or other["number"] > step["number"])
+                or any(count["position"] < position < entry["position"] for position in return_positions)
+            )
+            for other in steps
             if other["action"] == "count"
             for count in other["entries"]
         )
 
-    def explain_shortage(self, step, later_steps):
+    def explain_shortage(self, step):
         """Explains `insufficient_stock` for a claim that no reservation covers."""
-        entry = step["entries"][0]
-        if "reservation" in entry["operation"] or entry["operation"].get("observed_guaranteed"):
-            return None
-        transfer_position = self.transfer_positions.get((step["site"], step["writer"]), float("inf"))
-        if transfer_position < entry["position"] and self.has_missed_deduction(step):
-            return labels.COUNTED_CLAIM
+        operation = step["entries"][0]["operation"]
         return (
-            any(
-                other["action"] == "count" and other["entries"] and other["entries"][0]["position"] < entry["position"]
-                for other in later_steps
-            )
+            "reservation" not in operation
+            and not operation.get("observed_guaranteed")
+            and self.has_missed_deduction(step)
+            and self.is_flagged_after(step)
             and labels.COUNTED_CLAIM
         )
 
-    def explain_rejection(self, step, later_steps):
-        reason = step["entries"][0]["reason"]
+    def explain_rejection(self, step):
+        entry = step["entries"][0]
+        reason = entry["reason"]
         # An admin's node takes the escrow and the shares of a removed member, which may be readmitted before its issues arrive.
         if (
             reason == "writer_revoked"
             or reason == "not_owner"
-            and self.has_missed_revocation(step["entries"][0])
+            and self.has_missed_revocation(entry)
             and self.has_missed_takeover(step)
             and self.is_flagged_after(step)
         ):
             return labels.REVOKED_ISSUE
-        if reason == "insufficient_stock" and (label := self.explain_shortage(step, later_steps)):
+        if reason == "insufficient_stock" and (label := self.explain_shortage(step)):
             return label
         if reason == "site_not_allowed":
-            return labels.LOST_SITE
+            sites = [step["site"], entry["operation"].get("to", step["site"])]
+            return self.is_flagged_after(step) and self.checker.explain_lost_site(entry, sites)
         if reason in ("waived", "retry_undecidable"):
             return labels.WAIVER if reason == "waived" else labels.FORGOTTEN_KEY
-        return step["lot"] in self.revoked_grants and labels.REVOKED_GRANT
+        return (
+            reason in ("not_owner", "insufficient_stock")
+            and step["lot"] in self.revoked_grants
+            and labels.REVOKED_GRANT
+        )
 
     def sum_unauthorized_withdrawals(self, steps):
         """Returns what devices without the writer role, or with a removed owner's grant, took after a count.
@@ -177,7 +191,7 @@ class EscrowChecker:
                     "no merge rejects an issue of protected stock",
                     entry["reason"] in (None, "lot_held"),
                     step,
-                    lambda: self.explain_rejection(step, steps[index:]) or self.explain_by_rules(steps),
+                    lambda: self.explain_rejection(step) or self.explain_by_rules(steps),
                 )
 
     def explain_by_rules(self, steps):

@@ -129,7 +129,8 @@ class Operator:
             status, bundle, _ = await asyncio.to_thread(node.send_raw_request, "GET", "/v1/bundle")
         await injector.run_command("stop", node)
         self.recorder.shared["key_counts"][self.cluster.nodes.index(node)] += 1
-        await asyncio.to_thread(self.cluster.replace_identity, node)
+        binary = None if injector.is_upgraded(node) else self.recorder.options.upgrade_from
+        await asyncio.to_thread(self.cluster.replace_identity, node, binary)
         injector.backups.discard(node)
         shutil.rmtree(self.cluster.root / "backups" / node.name, ignore_errors=True)
         loss_time = get_time()

@@ -74,6 +74,8 @@ class StockChecker:
             return labels.DESTROYED_WRITE
         if any(step["is_repeated"] for step in steps):
             return labels.FORGOTTEN_KEY
+        if self.has_outdated_decision(steps, self.checker.raise_length):
+            return labels.EARLIER_RULES
         amendment_periods = {}
         for step in steps:
             for entry in self.checker.list_effective_entries(step["entries"])[:1] if "target_key" in step else ():
@@ -82,11 +84,12 @@ class StockChecker:
                 if amendment_periods.setdefault(step["target_key"], period) + 1 < period:
                     return labels.FORGOTTEN_AMENDMENT
 
-    def has_outdated_decision(self, steps):
+    def has_outdated_decision(self, steps, end_position=INFINITY):
         return any(
             entry["operation"].get("observed_target_period", INFINITY) + 1 < self.checker.find_period(entry["position"])
             for step in steps
             for entry in step["entries"]
+            if entry["position"] < end_position
         )
 
     def explain_card(self, site, item):

@@ -193,15 +193,15 @@ class Cluster:
         for path in (self.root / "run" / "kumo").glob(node.public_key + ".*"):
             path.unlink()
 
-    def replace_identity(self, node):
-        """Gives the stopped `node` a new key and an empty disk."""
+    def replace_identity(self, node, binary=None):
+        """Gives the stopped `node` a new key and an empty disk. `binary` is the program that the node runs."""
         database_id = json.loads((node.directory / "identity.json").read_text())["database_id"]
         settings = {name: (node.directory / name).read_bytes() for name in ("kumo.toml", "api-token")}
         shutil.rmtree(node.directory / "data")
         for name in ("identity.json", *settings):
             (node.directory / name).unlink()
         subprocess.run(
-            [self.binary, "init", "--data-dir", node.directory, "--database", database_id],
+            [binary or self.binary, "init", "--data-dir", node.directory, "--database", database_id],
             env=self.environment,
             capture_output=True,
             check=True,
