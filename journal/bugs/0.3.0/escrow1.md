@@ -8,4 +8,4 @@ A model found it by reading, and another reproduced it on real processes.
 - **Test.** `fault_tests/storage/accepted_checkpoint_loss_spends_stock_twice.py`.
 - **Cost.** A count of the protected rows that the hub owns or holds.
 - **Lead.** If the hub's own writes were in the lost checkpoints, it spent nothing, but its new writes stayed tentative, also after the waiver that
-  its status named. The status also advised `recover choose-chain`, which was not tried.
+  its status named. The status also advised `recover choose-chain`, which was not tried. [shares2](shares2.md) fixed that.

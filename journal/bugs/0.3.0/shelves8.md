@@ -11,4 +11,4 @@
 - Tests: `fault_tests/shelves/restored_device_forgets_protection.py`. [The model](../../escrow-model.md) now restores devices during a protection.
 - Cost: one file per node with a protected item, and a second read of the policies per plan. `WriterView` and `requires_precheck` have one more input.
 - Open: a restore that also loses or reverts `XDG_STATE_HOME`, as on a new machine (`--new-machine`). Its disks then equal those of a device
-  whose item was never protected, which must issue it. A node that cannot write the file only warns.
+  whose item was never protected, which must issue it. [shares1](shares1.md) fixed three gaps of this fix.
