@@ -145,7 +145,7 @@ impl ArchiveFile {
         Self::open(file_system, id)
     }
 
-    /// Reads the index, and completes a missing or truncated file from the other one.
+    /// Reads the index and the last block, and completes a missing or truncated file from the other one.
     pub fn open(file_system: &Arc<dyn FileSystem>, id: u128) -> Result<Self, StoreError> {
         let files = open_files(&**file_system, id)?;
         let file = &files[0];
@@ -175,6 +175,7 @@ impl ArchiveFile {
             cached_block: Mutex::default(),
         };
         archive.complete_files()?;
+        archive.read_block(block_lengths.len() - 1)?;
         Ok(archive)
     }
 
