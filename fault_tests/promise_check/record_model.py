@@ -179,7 +179,9 @@ class Ledger:
             case "member.set_sites":
                 require_condition("admin" in self.members[writer], "not_owner")
                 limit = operation.get("observed_instance") if self.rules_version >= 6 else None, operation.get("sites")
-                self.put_row("sites", operation["member"], (*values["sites"].get(operation["member"], ()), limit))
+                # Any limit replaces that of the name. Only the limits of other keys remain.
+                key_limits = [other for other in values["sites"].get(operation["member"], ()) if other[0] is not None]
+                self.put_row("sites", operation["member"], (*key_limits, limit))
             case "stock.receive":
                 self.change_stock(operation["site"], goods, operation["quantity"])
             case "kv.put":

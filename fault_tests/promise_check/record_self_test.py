@@ -181,6 +181,8 @@ def run_self_test(directory):
         "tail",
         lambda record: (
             record["result"]
+            and record["result"][0][2] is None
+            and not baseline.is_removed(record["node"], record["end"])
             and is_confirmed_later(record)
             and baseline.by_id[record["result"][0][1]]["kind"] == "operation"
         ),
