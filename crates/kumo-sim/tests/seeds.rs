@@ -133,6 +133,17 @@ fn seeds_that_once_failed_in_other_modes_keep_every_promise() {
         kumo_sim::run_seed_with_options(1_000_740_004_048, options).err(),
         None
     );
+    for (seed, lacks_plan, is_aged) in [
+        (2_000_740_003_025, true, false),
+        (1_830_011_874, false, true),
+    ] {
+        let options = kumo_sim::RunOptions {
+            lacks_plan,
+            is_aged,
+            ..Default::default()
+        };
+        assert_eq!(kumo_sim::run_seed_with_options(seed, options).err(), None);
+    }
 }
 
 #[test]

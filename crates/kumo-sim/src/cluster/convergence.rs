@@ -67,6 +67,7 @@ impl Cluster {
                 self.resume_small_epoch()?;
             }
             self.abandon_partial_imports();
+            self.ignore_importing_devices()?;
             let count = self.checker.chain().checkpoint_count();
             let obstacle = self.find_obstacle();
             if obstacle.is_some() || count != idle_since.1 {

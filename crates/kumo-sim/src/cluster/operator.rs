@@ -238,6 +238,27 @@ impl Cluster {
         }
     }
 
+    /// Acknowledges the loss on each hub whose status advises that for a device with a truncated bundle.
+    pub(super) fn ignore_importing_devices(&mut self) -> Result<(), Violation> {
+        for device in self.config.hub_count..self.nodes.len() {
+            let process = self.nodes[device].process.as_ref();
+            let name = (process.filter(|process| process.has_imported))
+                .and_then(|_| self.get_status(device)?.name);
+            let Some(name) = name else { continue };
+            let prefix = format!("{name:?} has imported only part of a bundle");
+            for hub in 0..self.config.hub_count {
+                let wait = self
+                    .get_status(hub)
+                    .and_then(|status| status.confirmation_wait);
+                if wait.is_some_and(|text| text.starts_with(&prefix)) {
+                    // A refusal is repeated at the next poll.
+                    let _ = self.run_command(hub, Request::AcknowledgeLoss)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// Vouches for the disk of `hub` if it is `recovering` and its status asks for that.
     pub(crate) fn trust_disk_on_request(&mut self, hub: NodeId) -> Result<(), Violation> {
         let is_requested = self.get_status(hub).is_some_and(|status| {
