@@ -62,8 +62,9 @@ def check_restore(cluster):
     print(hub.run_command("bundle", "import", backup_path, check=False))
     other.write_operation(operation, "?wait=confirmed")
     cluster.wait_until_synchronized(other, cluster.nodes)
-    # The hubs recompute the skipped outcomes after 60 s.
-    poll_until(lambda: not any(node.get_status()["problems"] for node in hubs), 150, 1)
+    # The hubs recompute the skipped outcomes after 60 s. Until then, an old receipt answers `catching_up`.
+    is_recovered = lambda node: not node.get_status()["problems"] and "status" in node.get_receipt(entry_id)
+    poll_until(lambda: all(map(is_recovered, hubs)), 150, 1)
     violations = [node.describe_status() for node in hubs if node.get_status()["problems"]]
     for node in cluster.nodes:
         if (row := get_stock_row(node, "north", "rice"))["quantity"] != 40:
