@@ -3,6 +3,7 @@
 Three hubs correct a tablet that is 400 days ahead. One `batch` has a late record of rice, and an undated issue of the
 lot that expires first. With --control, the operation of rice has no `occurred_at`.
 
+--expiry: checks only the lot, and not the report.
 --slow: the tablet is 2 days behind, and the late record is 3 days old.
 """
 
@@ -33,7 +34,8 @@ def run_test(fleet):
     fleet.connect(tablet, idle_seconds=0)
     row, line = hub.get_stock_row("north", "insulin", "first"), read_report_line(fleet, "insulin")
     fleet.check_condition(row["quantity"] == 93, f"the lot that expires first had 100 units, and is {row}")
-    fleet.check_condition(line["issued"] == 7, f"7 units were issued today, and the report is {line}")
+    if "--expiry" not in sys.argv:
+        fleet.check_condition(line["issued"] == 7, f"7 units were issued today, and the report is {line}")
 
 
 run_scenario(run_test, hub_count=3)

@@ -37,6 +37,7 @@ fn precheck_entry(
         membership: reader.chain().membership(),
         can_write: &|name| reader.chain().membership().can_write(name),
         lost_attempt_time_ms: None,
+        corrected_time_ms: None,
         may_lack_own_writes: false,
         restrictions: &[],
         writer_role_start: 0,

@@ -17,6 +17,8 @@ pub struct WriterView<'a> {
     pub has_unconfirmed_clock: bool,
     /// What a hub's wall clock showed more than the one that stamps the entry, if they disagreed at their last contact.
     pub clock_offset_ms: i64,
+    /// The node's corrected time, if the entry is stamped without that correction because it has a date.
+    pub corrected_time_ms: Option<i64>,
     /// The members.
     pub membership: &'a kumo_chain::Membership,
     /// Whether the member with the given name has the writer role.

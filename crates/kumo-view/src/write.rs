@@ -50,6 +50,7 @@ pub struct WriteGuard<'a> {
     clock_offset_ms: i64,
     may_lack_own_writes: bool,
     lost_attempt_time_ms: Option<i64>,
+    corrected_time_ms: Option<i64>,
     restrictions: Arc<[crate::Restriction]>,
     writer_role_start: u64,
     _lock: MutexGuard<'a, ()>,
@@ -94,6 +95,7 @@ impl<'a> WriteGuard<'a> {
             clock_offset_ms: 0,
             may_lack_own_writes,
             lost_attempt_time_ms: None,
+            corrected_time_ms: None,
             restrictions: shared.restrictions.read()[usize::from(may_lack_own_writes)].clone(),
             writer_role_start: readers[0].find_writer_role_start(&header.writer),
             readers,
@@ -242,13 +244,19 @@ impl<'a> WriteGuard<'a> {
         self.lost_attempt_time_ms = time_ms;
     }
 
+    /// Sets [`WriterView::corrected_time_ms`] for the next entries, which is `None` at first.
+    pub fn set_corrected_time_ms(&mut self, time_ms: Option<i64>) {
+        self.corrected_time_ms = time_ms;
+    }
+
     /// Sets [`WriterView::has_precheck`] for the next entries, which is `true` at first.
     pub fn set_has_precheck(&mut self, has_precheck: bool) {
         self.has_precheck = has_precheck;
     }
 
     /// Sets the clock that stamps the next entries. That of an only confirmer needs no confirmation, so its counts may
-    /// have wrong times. A date of `operation` that precedes a step of that clock therefore counts as unconfirmed.
+    /// have wrong times. A date of `operation` that precedes a step of a hub's clock therefore counts as unconfirmed,
+    /// also after further confirmers are added.
     pub fn set_clock(&mut self, clock: Option<kumo_clock::ClockState>, operation: &[u8]) {
         let precedes_step = |step_ms: Option<i64>| {
             step_ms.is_some_and(|step_ms| {
@@ -259,8 +267,12 @@ impl<'a> WriteGuard<'a> {
         self.has_unconfirmed_clock =
             clock.is_some_and(|clock| match self.chain().confirmers().keys[..] {
                 [key] if key == self.header.writer => precedes_step(clock.steps.own_time_ms),
-                [_] => !clock.is_confirmed || precedes_step(clock.steps.hub_time_ms),
-                _ => !clock.is_confirmed,
+                ref keys => {
+                    !clock.is_confirmed
+                        || precedes_step(clock.steps.hub_time_ms)
+                        || (keys.contains(&self.header.writer)
+                            && precedes_step(clock.steps.own_time_ms))
+                }
             });
         self.clock_offset_ms = clock.map_or(0, |clock| clock.estimate_hub_offset_ms());
     }
@@ -405,6 +417,7 @@ impl<'a> WriteGuard<'a> {
             has_unconfirmed_clock: self.has_unconfirmed_clock,
             may_lack_own_writes: self.may_lack_own_writes,
             lost_attempt_time_ms: self.lost_attempt_time_ms,
+            corrected_time_ms: self.corrected_time_ms,
             restrictions: &self.restrictions,
             writer_role_start: self.writer_role_start,
             latest,

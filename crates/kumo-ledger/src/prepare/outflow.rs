@@ -240,7 +240,9 @@ impl Preparer<'_> {
     /// Returns the day of `movement` in UTC, counted from 1970. This node's clock or the hub's may be behind, so the
     /// later one decides expiry.
     fn get_day(&self, movement: &Movement<'_>) -> u64 {
-        let now = self.now().max(self.get_hub_time());
+        let own_time = (self.view.corrected_time_ms)
+            .map_or(self.now(), |time_ms| time_ms.max(0) as u64 / 1000);
+        let now = own_time.max(self.get_hub_time());
         movement.options.occurred_at.unwrap_or(now) / SECONDS_PER_DAY
     }
 }

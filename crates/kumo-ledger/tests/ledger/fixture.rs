@@ -138,6 +138,7 @@ impl View {
             membership: &self.membership,
             can_write: &|name| self.revoked_writer != Some(name),
             lost_attempt_time_ms: self.lost_attempt_time_ms,
+            corrected_time_ms: None,
             may_lack_own_writes: false,
             restrictions: &[],
             writer_role_start: self.writer_role_start,

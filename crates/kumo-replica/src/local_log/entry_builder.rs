@@ -36,9 +36,11 @@ pub(super) fn build_entries(
             ViewError::RowsTooLarge => RequestError::RowsTooLarge { index },
             error => RequestError::from(error),
         };
+        let corrected_time_ms = time.compute_timestamp_ms();
         let time = time.select_for_date(|| guard.application().find_absolute_time_ms(operation));
         let timestamp_ms = time.compute_timestamp_ms();
         guard.set_timestamp_ms(timestamp_ms);
+        guard.set_corrected_time_ms(Some(corrected_time_ms).filter(|&ms| ms != timestamp_ms));
         guard.set_clock(time.clock, operation);
         let (operation, request) = requests.encode_request(guard, operation, index as u64)?;
         let evaluation = (guard.evaluate_request(&operation, request)).map_err(convert_error)?;
