@@ -65,7 +65,9 @@ impl Amendment {
             .unwrap_or_default();
         let receipt = (row.find_record(&line, writer.periods.current()))
             .and_then(|record| record.receipt)
-            .filter(|receipt| receipt.id != self.id && row.get_quantity(&line) == 0);
+            .filter(|receipt| {
+                receipt.id != self.id && receipt.row_stamp.is_some() && row.get_quantity(&line) == 0
+            });
         let change = (quantity as i64).saturating_sub(self.quantity);
         let loss = receipt.map(|receipt| receipt.expected as i64 - receipt.quantity as i64);
         Ok(loss.filter(|loss| loss.signum() * change.signum() > 0))

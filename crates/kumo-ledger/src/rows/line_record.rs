@@ -88,6 +88,9 @@ pub struct LastReceipt {
     pub is_acceptance: bool,
     /// The early acceptances of its line that no offer has followed.
     pub missing_offer_count: u64,
+    /// The [stamp](super::TransitRow::stamp) of the row that it was posted to, which identifies its dispatch. It is
+    /// `None` if only an amendment has recorded the receipt, which may then be that of any trip.
+    pub row_stamp: Option<u64>,
 }
 
 impl LastReceipt {

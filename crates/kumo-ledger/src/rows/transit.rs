@@ -250,8 +250,10 @@ pub struct ReceiptRow {
     pub is_rejected: bool,
     /// From rules version 6 on, whether two of them have had a common digest.
     pub has_repeated_goods: bool,
-    /// From rules version 6 on, whether a dispatch with another name has had this one as its `waybill`.
+    /// From rules version 6 on, whether a dispatch with another name has had this folded one as its `waybill`.
     pub is_waybill: bool,
+    /// From rules version 6 on, whether an early receipt has had this folded name.
+    pub is_early_receipt: bool,
 }
 
 impl ReceiptRow {
@@ -286,6 +288,7 @@ impl ReceiptRow {
             is_rejected: flags & 1 != 0,
             has_repeated_goods: flags & 2 != 0,
             is_waybill: flags & 4 != 0,
+            is_early_receipt: flags & 8 != 0,
         })
     }
 
@@ -299,7 +302,8 @@ impl ReceiptRow {
             previous,
             u64::from(self.is_rejected)
                 | u64::from(self.has_repeated_goods) << 1
-                | u64::from(self.is_waybill) << 2,
+                | u64::from(self.is_waybill) << 2
+                | u64::from(self.is_early_receipt) << 3,
         ];
         let mut buffer = [0; 64];
         let length = encode_integers(

@@ -3,6 +3,7 @@
 //! An early `handoff.accept` ends its line, so it expects what its offer leaves. Any other receipt expects less once its
 //! dispatch is reduced. The rules amend `expected`, which moves goods only between transit and losses.
 
+use kumo_ledger_frozen::formats::compute_row_stamp;
 use kumo_log::{EntryId, codec};
 use kumo_view::Slot;
 
@@ -45,14 +46,20 @@ impl Executor<'_> {
         repost: Option<Repost>,
     ) {
         let (postings, waybill) = (movement.transit_postings(), operation.find_waybill());
+        let has_difference = (movement.lines.iter()).any(|line| line.quantity != line.expected);
+        // The row loses its stamp with its last line.
+        let row_stamp = match has_difference || is_early_acceptance(operation) {
+            true => self.read_transit(slot).stamp,
+            false => 0,
+        };
         let records = self.post_transit(slot, name, waybill, postings);
         if let Some(waybill) = waybill.filter(|&waybill| waybill != name && self.has_rules_6()) {
-            self.record_waybill(waybill, movement);
+            self.record_paper_number(waybill, movement);
         }
         let is_routine = records.is_empty()
             && repost.is_none()
             && !is_early_acceptance(operation)
-            && (movement.lines.iter()).all(|line| line.quantity == line.expected);
+            && !has_difference;
         if is_routine || !self.has_rules_6() {
             return;
         }
@@ -95,6 +102,7 @@ impl Executor<'_> {
                     stated_expected: (!ends_line).then_some(expected),
                     is_acceptance: operation.type_tag == tag::HANDOFF_ACCEPT,
                     missing_offer_count: 0,
+                    row_stamp: Some(row_stamp),
                 };
                 this.record_receipt(line, receipt, operation.observed.follows_early_acceptance());
             },
@@ -200,6 +208,7 @@ impl Executor<'_> {
             stated_expected: Some(expected),
             is_acceptance: operation.type_tag == tag::HANDOFF_ACCEPT,
             missing_offer_count: 0,
+            row_stamp: None,
         };
         let is_target = |receipt: &LastReceipt| (receipt.id, receipt.indexes) == (id, indexes);
         let amend_line = |this: &mut Self, line: &mut PostedLine<'_>| {
@@ -209,12 +218,22 @@ impl Executor<'_> {
                     record.original_quantity = old_line.quantity;
                 }
                 record.reduction = record.reduction.saturating_add_signed(-change);
-                record.net_increase = record.net_increase.saturating_add(change);
+                let stamp = Some(compute_row_stamp(line.name, id));
+                if record
+                    .receipt
+                    .is_none_or(|receipt| receipt.row_stamp == stamp)
+                {
+                    record.net_increase = record.net_increase.saturating_add(change);
+                }
                 return this.settle_line(line);
             }
             if amendment.expected.is_some() {
-                let has_later_part = record.receipt.is_some_and(|receipt| !is_target(&receipt));
-                if has_later_part || line.balance > 0 {
+                // An amendment of only `expected` accompanies that of its dispatch, or another part.
+                let is_part = amendment.quantity.is_some();
+                let has_later_part = is_part
+                    && (record.receipt)
+                        .is_some_and(|receipt| receipt.row_stamp.is_some() && !is_target(&receipt));
+                if has_later_part || (is_part && line.balance > 0) {
                     record.reassigned_quantity =
                         record.reassigned_quantity.saturating_add_signed(-change);
                     record.net_increase = record.net_increase.saturating_add(change);
@@ -222,15 +241,19 @@ impl Executor<'_> {
                 if has_later_part && change != 0 && line.balance == change {
                     return this.settle_line(line);
                 }
-                record.receipt = Some(stated_receipt);
+                let row_stamp = record
+                    .receipt
+                    .filter(is_target)
+                    .and_then(|receipt| receipt.row_stamp);
+                record.receipt = Some(LastReceipt {
+                    row_stamp,
+                    ..stated_receipt
+                });
                 return;
             }
             let receipt = record.receipt.get_or_insert(stated_receipt);
             if is_target(receipt) {
                 (receipt.quantity, receipt.expected) = (quantity, expected);
-                if receipt.is_acceptance && record.acceptance.is_none() {
-                    record.acceptance = Some(LastAcceptance::new(id, line.balance >= 0));
-                }
                 this.settle_line(line);
             }
         };
@@ -241,7 +264,10 @@ impl Executor<'_> {
             Some(indexes[0]),
             &mut |this, _, line| {
                 let trip = line.record.previous_trip.filter(|trip| match is_dispatch {
-                    true => trip.next_dispatch_id != id,
+                    true => {
+                        trip.next_dispatch_id != id
+                            && trip.receipt.row_stamp == Some(compute_row_stamp(line.name, id))
+                    }
                     false => is_target(&trip.receipt),
                 });
                 let Some(trip) = trip else {
@@ -426,6 +452,9 @@ impl Executor<'_> {
         }
         line.record.receipt = Some(receipt);
         self.settle_line(line);
+        if line.balance <= 0 {
+            line.record.net_increase = 0;
+        }
     }
 
     /// Moves the balance of `line` towards 0, as far as its last receipt permits.

@@ -64,9 +64,7 @@ impl Executor<'_> {
                 }
             }
             // The writer could not rule out a repetition. The dispatch does, whenever it is ordered.
-            if causes.contains(RecountCauses::STRAY_RECEIPT)
-                || (row.is_waybill && row.period >= self.period - 1)
-            {
+            if causes.contains(RecountCauses::STRAY_RECEIPT) {
                 causes -= RecountCauses::STRAY_RECEIPT;
                 if transit_slot.is_some_and(|slot| !self.is_in_transit(slot, movement)) {
                     self.mark_route(movement);
@@ -105,6 +103,13 @@ impl Executor<'_> {
             self.post_losses(self.context.id, movement, &operation.observed, 1);
             if let Some((slot, shipment)) = transit_slot.zip(movement.shipment()) {
                 self.check_transit(slot, shipment, movement, needs_transit);
+                if receipts.is_some()
+                    && self.has_rules_6()
+                    && !names_one_trip(shipment.name)
+                    && !self.is_in_transit(slot, movement)
+                {
+                    self.record_paper_number(shipment.name, movement);
+                }
                 self.post_shipment(slot, shipment.name, movement, operation, None);
                 self.mark_return(shipment, movement);
             }
@@ -176,24 +181,28 @@ impl Executor<'_> {
             is_rejected: row.is_rejected && is_recent,
             has_repeated_goods: row.has_repeated_goods && is_recent,
             is_waybill: row.is_waybill && is_recent,
+            is_early_receipt: row.is_early_receipt && is_recent,
             digests: self.get_digests(row),
         }
     }
 
-    /// An early receipt that is named by the `waybill` of `dispatch` may repeat its receipt, whichever is ordered first.
-    pub(super) fn record_waybill(&mut self, waybill: &[u8], dispatch: &Movement<'_>) {
-        let Some(shipment) = dispatch.shipment() else {
+    /// Records `number`, which is the `waybill` of a dispatch or the name of an early receipt. If it has been both, the
+    /// goods of `movement` may be received twice. The comparison ignores ASCII case, spaces and punctuation.
+    pub(super) fn record_paper_number(&mut self, number: &[u8], movement: &Movement<'_>) {
+        let Some(shipment) = movement.shipment() else {
             return;
         };
-        let slot = (self.transaction).resolve_key(&ReceiptRow::encode_key(waybill, shipment.to));
+        let bytes = (number.iter()).filter(|byte| !byte.is_ascii() || byte.is_ascii_alphanumeric());
+        let number = Vec::from_iter(bytes.map(u8::to_ascii_uppercase));
+        let slot = (self.transaction).resolve_key(&ReceiptRow::encode_key(&number, shipment.to));
         let mut row = self.advance_receipts(slot);
-        row.is_waybill = true;
+        match movement.kind {
+            MovementKind::Receipt(_) => row.is_early_receipt = true,
+            _ => row.is_waybill = true,
+        }
         self.transaction.put(slot, &row.encode());
-        if let Some((slot, _)) = self.copy_transit(waybill)
-            && (self.read_transit(slot).lines.iter())
-                .any(|line| line.quantity < 0 && line.to == shipment.to)
-        {
-            self.mark_route(dispatch);
+        if row.is_waybill && row.is_early_receipt {
+            self.mark_route(movement);
         }
     }
 

@@ -204,7 +204,7 @@ fn join_closes_a_mistyped_receipt_and_its_dispatch() {
     view.write("bo", build_handoff("accept", "S-7", 40));
     let cancellation = view.write_offline("cy", build_handoff_end("cancel", "S-1"));
     view.write("ana", join("S-7"));
-    assert_eq!(view.list_tables(), "RRss");
+    assert_eq!(view.list_tables(), "RRRss");
     assert_eq!(view.get_state("north"), (60, RecountCauses::STRAY_RECEIPT));
     view.assert_refused("bo", build_handoff("accept", "S-1", 40), "not_found");
     assert_eq!(view.merge(&cancellation), "not_found");

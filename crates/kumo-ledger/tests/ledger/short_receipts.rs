@@ -415,7 +415,7 @@ fn last_part_expects_more_after_a_reduction_of_the_first() {
 #[test]
 fn early_receipt_that_is_named_by_the_waybill_of_a_received_shipment_flags_its_row() {
     let view = View::new().with_stock(100);
-    let early_receipt = view.write_offline("cy", build_handoff("accept", "WB-1", 15));
+    let early_receipt = view.write_offline("cy", build_handoff("accept", "wb 1", 15));
     let dispatch = merge_objects(build_dispatch(&[("rice", 15)]), json!({"waybill": "WB-1"}));
     let mut device = view.clone();
     let entries = [dispatch, build_receipt("rice", 15, 15)].map(|json| device.write("ana", json));
@@ -436,4 +436,54 @@ fn known_issue_an_acceptance_that_equals_the_offer_that_it_saw_hides_the_loss_of
         view.get_row(["south", "rice", ""]).needs_recount(),
         "the row has no flag"
     );
+}
+
+#[test]
+fn amendment_of_an_older_trip_and_its_receipt_changes_no_later_trip() {
+    for has_excess_goods in [false, true] {
+        let mut view = View::new().with_stock(300);
+        let dispatch = view.write("ana", build_dispatch(&[("rice", 100)]));
+        let receipt = view.write("bo", build_receipt("rice", 100, 90));
+        view.write("ana", build_dispatch(&[("rice", 20)]));
+        view.write("bo", build_receipt("rice", 20, 15));
+        view.write("ana", build_dispatch(&[("rice", 50)]));
+        if has_excess_goods {
+            view.write("bo", build_receipt("rice", 50, 55));
+        }
+        let receipt = json!({"type": "entry.amend", "id": receipt.id.to_string(), "item": "rice", "expected": 90});
+        view.write(
+            "ana",
+            build_batch([receipt, build_amendment(&dispatch, 90)]),
+        );
+        assert_eq!(
+            get_accounts(&view),
+            (Vec::from_iter((!has_excess_goods).then_some(50)), Some(5))
+        );
+    }
+}
+
+#[test]
+fn next_trip_does_not_take_an_acceptance_that_was_amended_after_its_writer_saw_it() {
+    let mut view = View::new().with_stock(100);
+    view.write("ana", build_offer(50));
+    let acceptance = view.write("bo", build_acceptance(50));
+    let offer = view.write_offline("cy", build_offer(45));
+    view.write("bo", build_amendment(&acceptance, 45));
+    assert_eq!(view.merge(&offer), APPLIED);
+    assert_eq!(get_accounts(&view), (vec![45], Some(5)));
+    assert_eq!(view.get_exact_balances(), [5, 45]);
+}
+
+#[test]
+fn last_part_follows_a_reduced_part_after_an_amendment_of_the_dispatch() {
+    let mut view = View::new().with_stock(200);
+    let dispatch = view.write("ana", build_dispatch(&[("rice", 110)]));
+    view.write("ana", build_amendment(&dispatch, 100));
+    let part = view.write("bo", build_receipt("rice", 70, 70));
+    view.write("bo", build_receipt("rice", 30, 40));
+    view.write(
+        "bo",
+        merge_objects(build_amendment(&part, 60), json!({"expected": 60})),
+    );
+    assert_eq!(get_accounts(&view), (vec![], None));
 }

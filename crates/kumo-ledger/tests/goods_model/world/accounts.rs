@@ -62,8 +62,34 @@ impl World {
             && (record.right_quantity.is_none() || record.amendments.iter().any(is_applied))
     }
 
+    /// Whether the positions from the first to the last entry of each of two trips overlap.
+    fn are_open_at_once(&self, first: &Truck, second: &Truck) -> bool {
+        let [first, second] = [first, second].map(|truck| {
+            let receipt = truck.delivery.map(|(_, index)| index);
+            let records =
+                (receipt.into_iter().chain([truck.dispatch])).map(|index| &self.records[index]);
+            let positions = records
+                .flat_map(|record| [&record.attempts, &record.corrections, &record.amendments])
+                .flatten()
+                .filter_map(|&id| self.fleet.find_confirmed_position(id));
+            let end = receipt.and(positions.clone().max());
+            positions.min().unwrap_or(0)..end.unwrap_or(usize::MAX)
+        });
+        first.start < second.end && second.start < first.end
+    }
+
+    /// Returns the confirmed balance of the transit line with these names.
+    fn read_transit_line(&self, [name, from, to, item]: [&str; 4]) -> i64 {
+        let value = (self.fleet.confirmed_view().rows())
+            .get(&Table::Transit.encode_key(&[name.as_bytes()]));
+        let lines = value.map_or(Vec::new(), |value| TransitRow::decode(value).unwrap().lines);
+        let line =
+            (lines.iter()).find(|line| line.names() == [from, to, item, ""].map(str::as_bytes));
+        line.map_or(0, |line| line.quantity)
+    }
+
     /// Whether a `handoff.accept` of `key` may belong to another trip of its name and route, and its row has had a
-    /// flag for that since, or still has an early receipt.
+    /// flag for that since, or its line is still negative.
     fn has_flagged_acceptance(&self, name: Option<&str>, (site, item): RowKey) -> bool {
         let has_line = |truck: &&Truck| {
             name.is_none_or(|name| name == truck.name)
@@ -71,21 +97,23 @@ impl World {
                 && truck.lines.iter().any(|line| line.0 == item)
         };
         let trucks = self.trucks.iter().filter(has_line);
-        let acceptances = trucks.clone().filter_map(|truck| {
+        let mut acceptances = trucks.clone().filter_map(|truck| {
             let is_other_trip = |other: &Truck| {
                 (&other.name, other.from) == (&truck.name, truck.from)
                     && other.dispatch != truck.dispatch
+                    && (truck.is_received_early || self.are_open_at_once(truck, other))
             };
             let record = &self.records[truck.delivery?.1];
             (record.operation.to_string().contains("handoff.accept")
                 && trucks.clone().any(is_other_trip))
-            .then(|| record.attempts[0])
+            .then(|| (truck, record.attempts[0]))
         });
         let causes = RecountCauses::STRAY_RECEIPT | RecountCauses::REPEATED_RECEIPT;
-        let has_early_receipt =
-            read_row(self.fleet.confirmed_view(), site, item).early_receipt_count > 0;
-        let mut views = acceptances.flat_map(|id| self.fleet.iter_views_with_entry(id));
-        views.any(|view| has_early_receipt || read_row(view, site, item).causes.intersects(causes))
+        acceptances.any(|(truck, id)| {
+            self.read_transit_line([&truck.name, truck.from, site, item]) < 0
+                || (self.fleet.iter_views_with_entry(id))
+                    .any(|view| read_row(view, site, item).causes.intersects(causes))
+        })
     }
 
     /// Whether each trip with the name of `truck` is recorded once at each end.
@@ -126,7 +154,7 @@ impl World {
     }
 
     pub(super) fn check_accounts(&mut self) -> Result<(), String> {
-        let (view, mut expected_lines) = (self.fleet.confirmed_view(), BTreeMap::<_, i64>::new());
+        let mut expected_lines = BTreeMap::<_, i64>::new();
         for truck in self
             .trucks
             .iter()
@@ -138,14 +166,8 @@ impl World {
                     .or_default() += quantity * i64::from(truck.delivery.is_none());
             }
         }
-        for (names @ [name, from, to, item], &expected) in &expected_lines {
-            let value = view
-                .rows()
-                .get(&Table::Transit.encode_key(&[name.as_bytes()]));
-            let lines = value.map_or(Vec::new(), |value| TransitRow::decode(value).unwrap().lines);
-            let line = (lines.iter())
-                .find(|line| line.names() == [from, to, item, &""].map(|name| name.as_bytes()));
-            let actual = line.map_or(0, |line| line.quantity);
+        for (names @ [name, _, to, item], &expected) in &expected_lines {
+            let actual = self.read_transit_line(*names);
             let key = iter_row_keys().find(|&key| key == (to, item)).unwrap();
             if actual != expected && !self.has_flagged_acceptance(Some(name), key) {
                 return Err(format!(

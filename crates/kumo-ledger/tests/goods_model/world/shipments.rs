@@ -27,6 +27,8 @@ pub(super) struct Truck {
     pub is_part: bool,
     /// Whether a clerk has reported its delivery again, or as a return.
     pub has_false_receipt: bool,
+    /// Whether the writer of its receipt lacked its dispatch.
+    pub is_received_early: bool,
 }
 
 impl Truck {
@@ -136,6 +138,7 @@ impl World {
                 dispatch: self.records.len() - 1,
                 is_part: false,
                 has_false_receipt: false,
+                is_received_early: false,
             };
             if self.is_enabled_and_sampled(Feature::PartialDeliveries, 0.5)
                 && self.has_current_rules(node)
@@ -247,6 +250,8 @@ impl World {
             truck.receipt_name.push_str("/02");
         }
         self.count_before_receipt(node, &truck, site);
+        truck.is_received_early =
+            !(self.records[truck.dispatch].attempts.iter()).any(|&id| self.fleet.is_held(node, id));
         if self.save_receipt(
             self.start_draft(node),
             &truck,
