@@ -1,10 +1,9 @@
-# trips1: Amending an older trip's dispatch erases the loss of another trip
+# trips1: amending an older trip's dispatch erased another trip's loss
 
-A model tester found it on real processes.
+A model tester found it.
 
-- **State:** Open.
-- **Severity:** Medium. A REGRESSION of 0c78b96d, silent, in plain use on one node. The build before today's changes (`kumo-start`) is right.
-- **How it shows:** Three trips have one name. The first is typed as 100 for 90, the second loses 5, and the third (50) is in transit. Amending the first to 90 leaves no loss and 55 in transit, with no flag.
-- **Promise:** `docs/ledger.md`, "Withdrawing a receipt's loss changes no other loss".
-- **Cause:** `crates/kumo-ledger/src/rules/line_records.rs:244` gives every dispatch but `next_dispatch_id` to `previous_trip`, also an older one. The draft's amendment of the first receipt goes to the present trip, so the two halves do not cancel.
-- **Script:** `fault_tests/trips/old_amendment_erases_loss_of_other_trip.py`
+- **How it showed.** With three trips of one name, the amendment of the first moved the loss of the second into transit.
+- **Cause.** The fix of [parts5](parts5.md) gave every other dispatch to the previous trip.
+- **Fix.** A receipt's record has the stamp of its transit row, which identifies the dispatch. Only that dispatch amends the previous trip. An amendment of only `expected` is no longer taken for that of a part.
+- **Limit.** The stamp does not identify a dispatch that followed an early receipt or needed a correction. Its offline amendment still changes the present trip.
+- **Tests.** `amendment_of_an_older_trip_and_its_receipt_changes_no_later_trip` failed first. `fault_tests/trips/old_amendment_erases_loss_of_other_trip.py`.

@@ -1,10 +1,9 @@
-# trips5: An unlisted waybill that is typed in another case counts twice
+# trips5: an unlisted waybill in another case counted twice
 
-A model tester found it on real processes.
+A model tester found it.
 
-- **State:** Open.
-- **Severity:** Medium, silent, in plain offline use. The fix of parts15 is incomplete. `kumo-start` has it too.
-- **How it shows:** The dispatch has the paper number `WB-1`. An offline tablet accepts `wb-1`, while the hub receives the shipment by its row. The row is 30 for 15, with no flag and no conflict.
-- **Promise:** `docs/console.md`, unlisted goods "count once"; G20.
-- **Cause:** `crates/kumo-ledger/src/rules/transit.rs:184` compares bytes. The console's `hasSameNumber` ignores case and punctuation, but only before a write.
-- **Script:** `fault_tests/trips/waybill_in_other_case_counts_twice.py` (also `--name=WB1`)
+- **How it showed.** `wb-1` for `WB-1` left the row wrong, with no flag.
+- **Cause.** The fix of [parts15](parts15.md) compared bytes.
+- **Fix.** A dispatch and an early receipt each mark the receipt row of the number without ASCII case, spaces and punctuation.
+- **Cost.** An early receipt without a code or a UUID leaves one more row of about 11 bytes for two periods.
+- **Tests.** `early_receipt_that_is_named_by_the_waybill_of_a_received_shipment_flags_its_row` failed first. `fault_tests/trips/waybill_in_other_case_counts_twice.py`.
