@@ -7,6 +7,7 @@
 - **Fix:** the second copy is the file `ID.mirror`. Each read checks both files and repairs a damaged frame, and a start completes a missing or short file.
   The frames and their version are unchanged, so the directory needs no new version. An archive of 0.3.0 gets its mirror at the first start.
 - **Cost:** a block is read twice, and a new archive needs two more fsyncs. An archive of 0.3.0 keeps its inner copy, so it takes half as much space again.
+- **A mistake:** the first version no longer read the last block at the start. That read had cached the simulator's small archives, so [five seeds](sweep.md) failed.
 - **What remains:** if both files are damaged, the hub removes them and ends. The next start recovers the logs from the history, and `deploy/kumo.service`
   restarts it. No data is lost. About 130 call sites on several threads would need an error path, and a stopped storage needs a restart too. Recovering inside the
   lookup would read the whole history on the core thread, and stall the hub for longer than a restart, whose scan runs in the background.

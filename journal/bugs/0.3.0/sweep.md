@@ -36,3 +36,17 @@ Another 10,920 fresh seeds ran on six builds, in eight combinations of modes and
 | 1000740004048, `--periods --aged` | The new status of [K60](K60.md) replaced that of own entries behind a damaged one, if their log was unknown too. | It applies only to other writers' entries without a gap. |
 | 2000740003025, `--no-plan` | The checker's: a write followed its node's staged membership change, which a view omits. That change was confirmed, and not yet acknowledged. | It also recognizes the node's confirmed changes. |
 | 750004014, `--periods --aged` | [K47](K47.md): an archive was truncated under a running hub. | None. |
+
+## After the later changes to the core
+
+Another 23,080 fresh seeds ran in 13 combinations of modes and all four ranges: 14,060 on af6ee924, 7,180 on f577e4b3, and 1,840 on the latter
+with the two changes below. Twelve failed. "Before" is the same seed on f08ab6ee, whose timing can differ.
+
+| Seed | Cause | Before | Change |
+| --- | --- | --- | --- |
+| 1000830022597, `--custom-application --late-retries` | **Open.** No bundle was truncated. A hub that had lost data took a linked non-member with as many checkpoints for an importer (d84430d1), and all hubs stayed `recovering`. | Passes | None. |
+| 1830013996, `--periods --late-retries --aged`; 1000830015185, `--periods --aged` | **Open.** A relay refuses the runs of an unknown retired log, and its requests back off to 30 s. The hub's answer does not reset that delay. The writer's status names no cause meanwhile. Inferred from the traces of requests. | Fails; passes | None. |
+| 2000830002014, `--no-plan --late-retries`; 2000830002966, `--periods --aged`; 2000830021654, `--periods` | By their logs, [K24](K24.md). | Pass; the last was not run | None. |
+| 1830011874, `--aged` | The operator's: hubs waited for a device's truncated bundle, and it ignored their advice. | Fails | It runs `acknowledge-loss` on the hub. |
+| 1830016933, 1000830016228, 2000830017556, 1000830019368 | The simulator's: it reads an archive on a disk that has crashed, outside the node's events. The first fix of [K47](K47.md) had dropped a read that cached the block. | Not run | That read is back. |
+| 830018838, `--periods --aged` | **Open** in the simulator: the same, while it reads a status. It also fails on af6ee924. | Not run | None. |
