@@ -42,7 +42,7 @@ pub fn open_events(
 }
 
 /// Reads until `length` is confirmed. Checks that the `confirmed` events are contiguous from
-/// `confirmed_length`, and returns the last id and the ids of the entries that were listed.
+/// `confirmed_length`, and returns the last id and the ids of the listed entries other than clock evidence.
 fn follow_until_confirmed(
     events: impl Iterator<Item = (String, String, Value)>,
     mut confirmed_length: Value,
@@ -56,6 +56,7 @@ fn follow_until_confirmed(
                 .as_array()
                 .into_iter()
                 .flatten()
+                .filter(|item| item["operation"]["type"] != "clock.verify")
                 .map(|item| item["id"].clone()),
         );
         if name == "confirmed" {

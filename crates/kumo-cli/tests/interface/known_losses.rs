@@ -470,6 +470,8 @@ fn a_hub_that_lacks_history_and_reaches_no_other_does_not_blame_another_hub() {
     drop(add_two_hubs(&founder));
     assert!(founder.terminate());
     fs::remove_file(sealed_path).unwrap();
+    // With a stored index of the receipt, the card would need no history.
+    let _ = fs::remove_dir_all(founder.data_directory().join("data/posting-index"));
     founder.start(&[]);
     founder.wait_until_ready();
     founder

@@ -1,6 +1,7 @@
 // Interrupts writes, for the tests of retries. Those have several files, which run concurrently.
 
 import assert from "node:assert/strict";
+import { EventEmitter, once } from "node:events";
 import { rmSync } from "node:fs";
 import { device, findButton, findRow, hub, page, submitDialog, typeValues, waitForConvergence } from "./support.js";
 
@@ -43,6 +44,9 @@ export async function saveAgain(values = {}) {
 
 /** Kills the device after it has saved the write of `submit`, and before the page has the response. @param {() => Promise<void>} submit @param {string[]} omittedHeaders */
 export async function interruptWrite(submit, omittedHeaders = []) {
+  const interruption = new EventEmitter();
+  // The page's own timeout can show the alert before the device is killed.
+  const interrupted = once(interruption, "end");
   await page.route(
     /\/v1\/(operations|conflict-groups\/.*)$/,
     async (route) => {
@@ -50,11 +54,13 @@ export async function interruptWrite(submit, omittedHeaders = []) {
       assert.equal((await route.fetch({ headers: Object.fromEntries(headers) })).status(), 200);
       await device.stop("SIGKILL");
       await route.abort();
+      interruption.emit("end");
     },
     { times: 1 },
   );
   await submit();
   await waitForAlert("may or may not be saved");
+  await interrupted;
   await restartDevice();
 }
 

@@ -1,0 +1,19 @@
+# Tests that failed only now and then
+
+CI refused f08ab6ee in the step `test_clients`, and the kept output did not name the test. `.ci/run` now repeats a failed step's output at its end.
+The console's tests of that commit then passed 12 of 12 runs at loads of 80 to 160, and `check_api_clients.py` 60 of 60. So the cause is not proved.
+These races were found afterwards. Either of the first two could have caused it.
+
+| Test | Race | Change |
+| --- | --- | --- |
+| `lots.test.js`, the variance of an old count | Its count was dated before the receipt, so a reconcile could change the row. | The setup has the right order. |
+| Every console test with `interruptWrite` | At a load of 400, the alert came before the device was killed, and the restart found its directory locked. | It waits for the kill. |
+| `a_node_that_lacks_the_confirmed_prefix_of_a_cursor_resumes_only_after_catching_up` | The stream had a first entry of another log. By reading, that is the restarted tablet's clock evidence. | The helper omits `clock.verify`. |
+| `a_hub_that_lacks_history_and_reaches_no_other_does_not_blame_another_hub` | The hub gave the right card instead of a 503. By reading, it had stored its index. | The setup deletes the index. |
+| `pause_clock_and_invalid_requests` | [A bug](clock-offset-restart.md). | The product is fixed. |
+
+Three tests failed once each at loads of 200 to 400, and were neither traced nor changed:
+
+- `thirty_empty_devices_download_once_between_them` downloaded 5.3 MB for a snapshot of 2.5 MB.
+- `a_site_gets_the_changed_rows_once_and_continues_at_another_hub` timed out before it stored the snapshot.
+- `a_new_machine_that_has_copied_the_abandoned_chain_follows_the_majority_by_itself` timed out before the hub had a quorum.
