@@ -2,9 +2,10 @@
 
 A model tester found it on real processes.
 
-- **State:** Open.
 - **Severity:** Low. Nothing counts twice. `kumo-start` has it too. It happens with and without `--occurred-at`.
 - **How it shows:** The retry with the same `--idempotency-key` exits with 1: "this device knows no open shipment". With scanned QR codes it says "has been received; amend or reverse that entry".
 - **Promise:** `docs/cli.md:13` says to repeat a write with its key, and a retry gets the first receipt (`docs/api.md`).
 - **Cause:** `crates/kumo-cli/src/commands/waybill.rs:139` fetches the draft, which needs an open shipment, before `find_saved_receipt`.
 - **Script:** `fault_tests/trips/retried_waybill_receipt_fails.py`
+- **Fix:** If the draft fails, the command prints the receipt that its key has saved for the same code, date and quantities.
+- **What remains:** A retry with scanned QR codes still fails, because only the node decodes their shipment. Its message says that the waybill has been received.

@@ -136,7 +136,28 @@ pub async fn run_waybill_command(
             } else {
                 codes.join(" ").into()
             };
-            let draft: ReceiptDraft = fetch_draft(client, "receipt", &(), text).await?;
+            let typed_code = normalize_code(&String::from_utf8_lossy(&text));
+            let mut date = json!({});
+            set_occurred_at(&mut date, occurred_at);
+            let has_same_options = |saved: &Value| {
+                saved["occurred_at"] == date["occurred_at"]
+                    && (arrived.iter())
+                        .all(|(goods, quantity)| has_arrival(saved, goods, *quantity))
+            };
+            let draft: ReceiptDraft = match fetch_draft(client, "receipt", &(), text).await {
+                Ok(draft) => draft,
+                Err(error) if dry_run => return Err(error),
+                // A draft needs an open shipment, which the first attempt may have closed.
+                Err(error) => {
+                    let is_same_receipt = |saved: &Value| {
+                        saved["type"] == "shipment.receive"
+                            && saved["shipment"].as_str().map(normalize_code) == Some(typed_code)
+                            && has_same_options(saved)
+                    };
+                    let receipt = options.find_saved_receipt(client, is_same_receipt).await?;
+                    return options.print_receipt(receipt.ok_or(error)?, is_json);
+                }
+            };
             print_warnings(&draft.warnings);
             let mut operation = draft.operation.with_context(|| {
                 format!(
@@ -148,9 +169,7 @@ pub async fn run_waybill_command(
             let is_same_receipt = |saved: &Value| {
                 saved["type"] == operation["type"]
                     && saved["shipment"] == operation["shipment"]
-                    && saved["occurred_at"] == operation["occurred_at"]
-                    && (arrived.iter())
-                        .all(|(goods, quantity)| has_arrival(saved, goods, *quantity))
+                    && has_same_options(saved)
             };
             if !dry_run
                 && let Some(receipt) = options.find_saved_receipt(client, is_same_receipt).await?
@@ -197,6 +216,11 @@ fn set_occurred_at(operation: &mut Value, time: Option<Timestamp>) {
     if let Some(time) = time {
         operation["occurred_at"] = format!("{time:.0}").into();
     }
+}
+
+/// Returns a shipment's `code` in upper case, without hyphens and spaces.
+fn normalize_code(code: &str) -> String {
+    (code.to_uppercase()).replace(|letter: char| letter == '-' || letter.is_whitespace(), "")
 }
 
 fn is_line_of(line: &Value, goods: &str) -> bool {

@@ -79,7 +79,8 @@ fn list_look_alikes(name: &str) -> Vec<String> {
         let is_mixed = alphabets.clone().min() != alphabets.max();
         let convert_letter = |letter: char| match find_alphabet(letter) {
             Some(index) if index != target && (is_mixed || converts_all_words) => {
-                CONFUSABLES.get(&(letter, target)).copied()
+                let other = *CONFUSABLES.get(&(letter, target))?;
+                (is_mixed || [letter, other].into_iter().all(has_shared_shape)).then_some(other)
             }
             _ => Some(letter),
         };
@@ -97,6 +98,13 @@ fn list_look_alikes(name: &str) -> Vec<String> {
         }
     }
     spellings
+}
+
+/// Whether `letter` is not one that UTS #39 pairs with a visibly different one, such as a Greek alpha with `a`.
+fn has_shared_shape(letter: char) -> bool {
+    const LATIN_SHAPES: &str =
+        "\u{3bf}\u{430}\u{435}\u{43e}\u{440}\u{441}\u{443}\u{445}\u{455}\u{456}\u{458}";
+    letter.is_ascii() || letter.is_uppercase() || LATIN_SHAPES.contains(letter)
 }
 
 /// Returns the index in [`ALPHABETS`] of `letter`.
