@@ -432,6 +432,8 @@ impl Executor<'_> {
         }
         let is_short_acceptance = receipt.is_acceptance && receipt.compute_loss() > 0;
         if receipt.ends_line() || is_short_acceptance {
+            // It includes a loss that has just been withdrawn.
+            let old_balance = line.balance - line.posting.quantity;
             let has_dispatch = old_balance > 0
                 || (old_balance < 0
                     && line

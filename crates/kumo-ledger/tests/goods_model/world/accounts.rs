@@ -293,6 +293,18 @@ fn a_short_early_acceptance_that_another_open_trip_covers_is_right_or_flagged() 
 }
 
 #[test]
+fn an_early_acceptance_that_is_taken_for_a_further_part_is_flagged_by_its_own_offer() {
+    crate::check_seeds([3_022_031_403].into_iter());
+}
+
+#[test]
+#[should_panic(expected = "transit:")]
+fn known_issue_an_acceptance_that_saw_the_offer_of_another_trip_leaves_an_early_receipt() {
+    let mut world = World::new(3_022_051_009, None);
+    world.run_history(&Default::default()).unwrap();
+}
+
+#[test]
 fn each_check_fails_under_rules_5() {
     let mut missing_prefixes = vec!["transit:", "losses:", "sound history:", "Merged:"];
     for seed in FIRST_DELIVERY_SEED..FIRST_DELIVERY_SEED + 5_000 {
