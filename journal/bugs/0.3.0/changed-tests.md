@@ -103,3 +103,35 @@ Of the three earlier weaker changes, the postponed waiver and the `not_owner` ex
 | Expected failures in the ledger tests, `retired_logs.rs` and `first_protocol.rs` | They pass, and narrower ones show what remains. | STRICTER |
 | Other console tests and workbook tests | `todo` marks are removed, and there are more cases. | STRICTER |
 | `cases.toml` | Open cases became fixed, and others are new. | STRICTER: no case is gone. The scripts in `merges`, `parts` and `shares` are not listed yet. |
+
+## Since 0c78b96d
+
+A model that wrote none of these changes reviewed them, up to commit 9e58948e. It read the diffs, and built and ran nothing.
+Of 22 groups, 7 are weaker at least in part, 10 are as strict and 5 are stricter. The repairs are neither applied nor tested.
+
+All three weaker changes of the previous review are repaired: `has_flagged_acceptance`, `write_lock.rs` and `range_waivers.rs`.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| Promise check: `explain_repetition` | After a loss, both attempts of an issued key may count if one merges two periods late. | WEAKER: it excuses an open bug under `FORGOTTEN_KEY`, the label of a documented limit. The guarantees promise a refusal or a reversal, and neither happened. The README lists the bug, but the review found no expected failure. `has_flagged_rows` requires nothing at annexes, camps and stores. Repair: use a known-issue label, add the expected failure, and require a flag or a later count at those sites. |
+| Promise check: a waiver's kept ranges | A later loss of the writer's data excuses a destroyed write. | WEAKER in part: a wipe can destroy such a write, but the interval has no end. A wipe long after a wrong placeholder was confirmed excuses it too. Repair: end the interval when that index is first seen as confirmed. |
+| Promise check: `COUNTED_CLAIM` after a reversal | A concurrent count makes the writer's own reversal skip the row. | WEAKER in part: `ledger.md` states the skip, and a flag or a later count is required. But any reversal after the count suffices. Repair: require that it was applied, and that its target precedes the count. |
+| Promise check: `explain_difference` | An outdated decision before the raise excuses a row that is never counted. | WEAKER in upgrade runs only: the README lists wrong stock under earlier rules, and "equals its shelf, or is marked" has no such excuse. But it covers any difference, in all six checks that call it. Repair: limit it to balances, and to the quantity of that decision. |
+| Promise check: `REVOKED_DUPLICATE` | It labels the open bug [scale1](scale1.md). | WEAKER until that is fixed: it is narrow, and the bug has an open case and a README line. Delete it with the fix. |
+| `kumo check`: `LOST_CHECKPOINT_TEXT` | A receipt may get `catching_up` after any earlier disk loss of its node. | WEAKER in part: the 404 that it replaces passed only for an entry beyond the node's confirmed length. The new arm lacks that condition. Convergence still requires an answer, and a planted fault tests the arm. Repair: add the condition of the 404 arm. |
+| Simulator: `ignore_importing_devices` (87622733) | The operator runs `acknowledge-loss` on a hub that advises it for a device's bundle. | WEAKER in part: following the advice is right, and no safety check changed. But `has_imported` is also set by a whole bundle, so false advice no longer stalls a run. [The sweep](sweep.md) found such advice for a non-member. Repair: act only if the device's import was truncated or refused. |
+| Promise check: `is_destroyed` | A revoked writer's placeholder counts as destroyed. | AS STRICT: a missing acknowledged write still needs a loss of both copies. It is stricter for kept ranges. |
+| Promise check: `remove_reason_messages` | Upgrade runs compare recount reasons without their messages. | AS STRICT: the check was wrong, since releases word one differently. Other runs still compare the messages. |
+| Promise check: `LOST_CHECKPOINT` | It excuses the new `catching_up`. | AS STRICT: it needs that message and a loss of the node's history, and ends at convergence. |
+| Promise check: model, recorder and self-test | A key's site limit replaces the name's, an old release creates its own identity, and a planted outcome moved. | AS STRICT: outcomes are still compared for equality, and the planted fault must still be found. |
+| `events.rs` | The helper omits `clock.verify` entries. | AS STRICT: the clients' entries are still an equality, and confirmed ranges must be contiguous. The cause was inferred, and not reproduced. |
+| `known_losses.rs` | One setup deletes the posting index. | AS STRICT: the same 503 is required, and the setup now ensures that the card needs the lost history. This cause was inferred too. |
+| Console `interruptions.js` | It waits for the kill before the restart. | AS STRICT: no assertion or timeout changed. |
+| `restored_hubs_import_backup.py`, `dated_batch_removes_clock_correction.py` | The first also waits for the receipt. The second has `--expiry`. | AS STRICT: the 150 s and the final checks are unchanged. The second's default run keeps both checks, as an open case. |
+| `shipments.rs`, `short_receipts.rs` | A list of tables has one more row, and a waybill is named `wb 1` instead of `WB-1`. | AS STRICT: the assertions are an equality and the same flag. |
+| Fixtures, `variances.rs` and the merge benchmark | They have new fields and parameters. | AS STRICT |
+| Promise check: `LOST_SITE`, `REVOKED_GRANT` and the rest of `COUNTED_CLAIM` | They need an unseen cause or a flag, or cover fewer reasons. | STRICTER |
+| Goods model: `has_flagged_acceptance` | It needs trips that are open at once or a receipt that lacked its dispatch, and a flag or its own negative line. | STRICTER: repaired as proposed. |
+| `write_lock.rs`, `range_waivers.rs` | The request of 4,000 entries and the continuous comparison are back. | STRICTER: repaired as proposed. |
+| `log_archives.rs` | An archive has two files. | STRICTER: each file is damaged in turn, and three tests are new. The expected failure damages both. |
+| `damaged_checkpoint_stops_offline_writes.py`, `seeds.rs`, `cases.toml` | They have a check of receipts, two more seeds and more cases. | STRICTER: no case is gone. |
