@@ -61,3 +61,16 @@ The seeds are 3,016,053,421, 3,016,070,396 and 3,016,072,414. Missing goods stay
 - **Old recounts.** A new leader now replays each row whose last count has an unknown variance, which the table shows. That costs one replay of those rows per leader or large merge.
   `a_new_leader_corrects_the_variances_of_a_recount_before_4096_entries` failed first.
 - **Open.** A second recount hides that: `known_issue_a_new_leader_misses_two_recounts_before_4096_entries`. Finding it needs a replay of every row with two counts.
+
+## With the stricter excuse
+
+The review of [changed tests](changed-tests.md) narrowed the excuse for ambiguous acceptances. Then 94,250 histories ran from 3,022,000,000, and 53,000 from 3,023,000,000 after the first fix below.
+
+| Seed | How it showed | State |
+| --- | --- | --- |
+| 3,022,031,403 | An early acceptance was taken for a further part, and its own offer then stayed in transit with no flag. | Fixed: it counts as having a dispatch, so that offer flags the row. |
+| 3,023,047,902 | A diverted delivery was reported again two periods later, and its row was wrong with no flag. Only the ends of the route were marked. | Fixed: that row is flagged. So is the row of a first diverted early receipt that the view cannot tell from a repetition. |
+| 3,022,051,009 | An acceptance saw another trip's offer, and expected that. An early receipt stays. | Open, with an expected-failure test. |
+| 3,023,041,753 | An early receipt had used up two of three offers, and an early acceptance ended the third. Its loss is false, with no flag. | Open, with an expected-failure test. |
+
+**The goal of 200,000 histories on the final code is missed.** 51,500 ran from 3,024,000,000 after the last fix, and all passed.

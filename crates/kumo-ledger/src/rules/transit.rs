@@ -6,7 +6,7 @@ use kumo_view::Slot;
 use super::{Executor, quote_name};
 use crate::names::names_one_trip;
 use crate::operation::{
-    EARLIER_RULES_PERIOD, HandoffEnd, Line, Movement, MovementKind, Operation, Shipment,
+    EARLIER_RULES_PERIOD, HandoffEnd, Line, Movement, MovementKind, Operation, Posting, Shipment,
 };
 use crate::reason::{ALREADY_EXISTS, EXCESS_QUANTITY, NOT_FOUND, OVERFLOW};
 use crate::rows::{
@@ -68,6 +68,12 @@ impl Executor<'_> {
                 causes -= RecountCauses::STRAY_RECEIPT;
                 if transit_slot.is_some_and(|slot| !self.is_in_transit(slot, movement)) {
                     self.mark_route(movement);
+                    // The row of a diverted delivery counts no early receipt, so it needs its own flag.
+                    for Posting { key, .. } in movement.postings() {
+                        if self.has_rules_6() && ![shipment.from, shipment.to].contains(&key.site) {
+                            self.flag_stock(key, RecountCauses::STRAY_RECEIPT);
+                        }
+                    }
                 }
             }
             let has_missed_receipt = receipt_count

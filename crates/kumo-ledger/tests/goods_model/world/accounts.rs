@@ -305,6 +305,18 @@ fn known_issue_an_acceptance_that_saw_the_offer_of_another_trip_leaves_an_early_
 }
 
 #[test]
+fn a_diverted_receipt_that_repeats_a_forgotten_one_flags_its_row() {
+    crate::check_seeds([3_023_047_902].into_iter());
+}
+
+#[test]
+#[should_panic(expected = "transit:")]
+fn known_issue_an_early_acceptance_ends_another_of_three_open_trips_without_a_flag() {
+    let mut world = World::new(3_023_041_753, None);
+    world.run_history(&Default::default()).unwrap();
+}
+
+#[test]
 fn each_check_fails_under_rules_5() {
     let mut missing_prefixes = vec!["transit:", "losses:", "sound history:", "Merged:"];
     for seed in FIRST_DELIVERY_SEED..FIRST_DELIVERY_SEED + 5_000 {
