@@ -103,7 +103,7 @@ These are single runs of the daily check with 2.34 million missed operations, in
 | Of that, clock comparisons from all callers | | 6.9 | 3.2 |
 
 No other thread of a hub grew by more than 0.1 s. On the idle machine, the whole daily check with its setup and verification took 257 and 239 s before, and 225 and 227 s after, alternately.
-Those runs' hub CPU times, idle times and verdicts were lost, so **how much of the regression remains at that size is not measured**.
+Those runs' hub CPU times, idle times and verdicts were lost. [Later runs](bugs/0.3.0/cost.md) show that **a hub still uses 1.6 times the CPU time of the release**.
 
 What remains compares the truck's postings with each concurrent count, and converts both timestamps anew each time. Converting each once per row was not tried.
 In all four small runs, the release's included, a second hub also planned soon after the first, which implies a change of leader. Its cause was not examined.
