@@ -13,12 +13,6 @@ sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "storage"))
 from storage_support import *
 
 
-def copy_image(volume, source_path, target_path):
-    volume.unmount_volume()
-    subprocess.run(["cp", "--sparse=always", source_path, target_path], check=True)
-    volume.mount_volume()
-
-
 def print_restrictions(node):
     print("restrictions:", [path.read_text() for path in node.state_directory.rglob("*.restrictions-1.json")])
 

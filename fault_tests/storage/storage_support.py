@@ -45,6 +45,12 @@ def wait_for_automatic_writes(*nodes):
     wait_until_synchronized(*nodes)
 
 
+def copy_image(volume, source_path, target_path):
+    volume.unmount_volume()
+    subprocess.run(["cp", "--sparse=always", source_path, target_path], check=True)
+    volume.mount_volume()
+
+
 def replace_directory(node, backup_directory):
     """Follows the restore of "A whole node" in docs/operations.md, for the stopped `node`."""
     shutil.rmtree(node.directory)

@@ -27,7 +27,7 @@ impl RestrictionRecord {
         Self { path, stored }
     }
 
-    /// Returns the stored restrictions whose versions are later than those in `restrictions`.
+    /// Returns the stored restrictions that `restrictions` lacks, or has in an earlier version.
     pub fn list_missing(&self, restrictions: &[Restriction]) -> Vec<Restriction> {
         let missing = (self.stored.iter()).filter(|stored| is_missing(stored, restrictions));
         missing.cloned().collect()
@@ -45,7 +45,9 @@ impl RestrictionRecord {
             Ok(Err(error)) => error.to_string(),
             Err(error) => error.to_string(),
         };
-        (restrictions.iter()).any(|restriction| is_missing(restriction, &self.stored)).then(|| {
+        // Nothing acknowledges a restriction of version 0.
+        let mut versioned = (restrictions.iter()).filter(|restriction| restriction.version > 0);
+        versioned.any(|restriction| is_missing(restriction, &self.stored)).then(|| {
             format!(
                 "this node neither acknowledges a protection nor divides protected stock until it can write to \
                  XDG_STATE_HOME; free space there, or set that variable to a writable directory: {error}"
@@ -55,7 +57,7 @@ impl RestrictionRecord {
 }
 
 fn is_missing(restriction: &Restriction, restrictions: &[Restriction]) -> bool {
-    restriction.version > Restriction::find_version(restrictions, &restriction.name).unwrap_or(0)
+    Some(restriction.version) > Restriction::find_version(restrictions, &restriction.name)
 }
 
 fn read_restrictions(path: &Path) -> io::Result<Vec<Restriction>> {

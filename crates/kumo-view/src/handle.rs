@@ -102,8 +102,8 @@ pub(crate) struct Shared {
     pub are_guarantees_suspended: AtomicBool,
     /// See [`ViewHandle::set_loss_checkpoint_count`].
     pub loss_checkpoint_count: AtomicU64,
-    /// The restrictions of a precheck: normally, and while guarantees are suspended.
-    pub restrictions: RwLock<[Arc<[crate::Restriction]>; 2]>,
+    /// See [`ViewHandle::set_restrictions`].
+    pub restrictions: RwLock<Arc<[crate::Restriction]>>,
     /// See [`ViewReader::take_refused_operation`].
     pub refused_operation: Mutex<Vec<u8>>,
     listener: OnceLock<Box<dyn Fn() + Send + Sync>>,
@@ -341,8 +341,7 @@ impl ViewHandle {
 
     /// Sets the [restrictions](crate::WriterView::restrictions) that a precheck gets.
     pub fn set_restrictions(&self, restrictions: &[crate::Restriction]) {
-        let versioned = (restrictions.iter()).filter(|restriction| restriction.version > 0);
-        *self.shared.restrictions.write() = [versioned.cloned().collect(), restrictions.into()];
+        *self.shared.restrictions.write() = restrictions.into();
     }
 
     /// Shows the views that waited for the syncs up to `sync_number`.

@@ -96,7 +96,7 @@ impl<'a> WriteGuard<'a> {
             may_lack_own_writes,
             lost_attempt_time_ms: None,
             corrected_time_ms: None,
-            restrictions: shared.restrictions.read()[usize::from(may_lack_own_writes)].clone(),
+            restrictions: shared.restrictions.read().clone(),
             writer_role_start: readers[0].find_writer_role_start(&header.writer),
             readers,
             _lock: lock,

@@ -15,4 +15,7 @@ A model tester found all three in the fix of [shelves8](shelves8.md). In each, a
   protection looks the same, and a backup from between two protections has the row of an ended one.
 - **Cost.** A node with an unwritable `XDG_STATE_HOME` stops the newly protected stock of its sites, and refills no share as an owner.
   If a merge rejects a protection, its item stays refused until the node has reached a hub.
-- **Open.** A protection from before rules 6 has no version, so it still counts only after a detected restore.
+- **A protection from before rules 6** has the version 0, and at first counted only while a detected restore suspended guarantees.
+  `image_restore_ignores_earlier_protection.py` issued 150 of 100 units that way. The name alone is enough: the end of such a
+  protection leaves a row of version 2, so a view that neither protects the item nor has that row is older. A node that cannot store
+  such a name goes on, since nothing acknowledges it.

@@ -157,15 +157,16 @@ impl Preparer<'_> {
         reservation: Option<&[u8]>,
     ) -> Result<bool, ViewError> {
         let restrictions = self.view.restrictions;
-        let is_protection_lost = Restriction::find_version(restrictions, stock.item).is_some()
+        let is_owner = self.executor.is_escrow_owner(stock);
+        // Version 0 is a protection that started under earlier rules, which only the item's row shows.
+        let is_protection_lost = Restriction::find_version(restrictions, stock.item)
+            .is_some_and(|version| version > 0 || is_owner.is_none())
             && lacks_protection(
                 restrictions,
                 stock.item,
                 self.executor.find_protection(stock.item),
             );
-        let is_owner =
-            (self.executor.is_escrow_owner(stock)).or(is_protection_lost.then_some(false));
-        let Some(is_owner) = is_owner else {
+        let Some(is_owner) = is_owner.or(is_protection_lost.then_some(false)) else {
             return Ok(true);
         };
         let takes_unreserved_stock = is_owner && reservation.is_none();
