@@ -250,6 +250,12 @@ def spend_shares(workload: Workload, devices: list[Node], shares: dict[str, int]
     return entry_ids
 
 
+def check_share_limit(workload: Workload, device: Node, shares: dict[str, int]) -> None:
+    """The offline `device` has spent a part of its share, so it cannot issue all of it."""
+    issue = {"type": "stock.issue", "quantity": shares[device.name]} | PROTECTED_ROW
+    assert not workload.write_operations(device, [issue]), f"{device.name} exceeds its share"
+
+
 def check_spent_shares(workload: Workload, hub: Node, entry_ids: list[str]) -> None:
     for entry_id in entry_ids:
         receipt = hub.fetch_json(f"operations/{entry_id}")
@@ -289,7 +295,8 @@ def check_loaded_upgrade(nodes: list[Node], program: list[str]) -> None:
     set_connectivity(camp, is_online=True)
     set_connectivity(spare, is_online=False)
     wait_for_equal_views(online_nodes)
-    assert len(list(iterate_items(hubs[0], "conflicts?"))) == len(SUMMED_ITEMS)
+    old_conflict_ids = {conflict["id"] for conflict in iterate_items(hubs[0], "conflicts?")}
+    assert len(old_conflict_ids) == len(SUMMED_ITEMS)
     workload.record_confirmed_entries(iterate_items(hubs[0], "history?"))
     hubs[0].run_command("bundle", "export", "hub.bundle")
     backup_stock = read_stock(hubs[0])
@@ -318,6 +325,8 @@ def check_loaded_upgrade(nodes: list[Node], program: list[str]) -> None:
         upgrade_node(device, program, signal.SIGKILL)
         workload.check_retry(device)
         issue_ids += spend_shares(workload, [device], shares)
+        if shares:
+            check_share_limit(workload, device, shares)
         set_connectivity(device, is_online=True)
     wait_for_equal_views([*online_nodes, *truck])
     workload.check_history(hubs[0])
@@ -328,6 +337,7 @@ def check_loaded_upgrade(nodes: list[Node], program: list[str]) -> None:
     print(f"  each of {len(workload.saved_operations)} saved writes is confirmed once", flush=True)
 
     conflicts = list(iterate_items(hubs[0], "conflicts?"))
+    assert old_conflict_ids <= {conflict["id"] for conflict in conflicts}
     corrections = [{"type": "conflict.correct", "id": conflict["id"]} for conflict in conflicts]
     assert workload.write_operations(camp, corrections)
     check_backup(spare, program, backup_stock)
