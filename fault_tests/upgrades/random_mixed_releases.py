@@ -24,7 +24,19 @@ sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "promise_check")
 from record_support import Cluster, run_scenario, wait_until
 
 SITES, ITEMS, LOTS = ("camp-00", "camp-01", "depot"), ("rice", "insulin", "soap"), ("", "", "a")
-LISTS = "stock reservations handoffs early-receipts losses tasks conflicts lots holds items site-rights".split()
+LISTS = [
+    "stock",
+    "reservations",
+    "handoffs",
+    "early-receipts",
+    "losses",
+    "tasks",
+    "conflicts",
+    "lots",
+    "holds",
+    "items",
+    "site-rights",
+]
 
 
 def get_option(name, default):
