@@ -1,6 +1,7 @@
 """Runs the promise check with other upgrade schedules, and leader changes during merges.
 
-Usage: KUMO_BINARY=path/to/kumo python3 record_mixed_fleet.py --upgrade-from OLD --schedule=NAME [--kill-leader] [...]
+Usage: KUMO_BINARY=path/to/kumo python3 record_mixed_fleet.py --upgrade-from OLD --schedule=NAME [--kill-leader] [--idle-members] [...]
+`--idle-members` enrols 70 unlimited writers that never run, so that devices must request their shares.
 The other options and the exit code are those of `promise_check/run_record.py`. The schedules:
 
 - `long-mix`: half of the hubs and devices run each release for 70% of the run.
@@ -17,11 +18,13 @@ from pathlib import Path
 sys.dont_write_bytecode = True
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "promise_check"))
 
+import record_load
 import run_record
 from record_load import get_time, sleep_while_running
 from record_operator import Operator
+from record_support import generate_public_key
 
-OWN_ARGUMENTS = [text for text in sys.argv if text.startswith(("--schedule=", "--kill-leader"))]
+OWN_ARGUMENTS = [text for text in sys.argv if text.startswith(("--schedule=", "--kill-leader", "--idle-members"))]
 SCHEDULE = next((text.split("=")[1] for text in OWN_ARGUMENTS if "=" in text), "long-mix")
 
 
@@ -93,7 +96,19 @@ async def kill_merging_leader(operator):
                 await sleep_while_running(operator.recorder, 8)
 
 
+def add_idle_members(recorder, prepare_members=record_load.prepare_members):
+    members = [
+        {"name": f"idle-{index}", "public_key": generate_public_key(), "roles": ["writer"]} for index in range(70)
+    ]
+    status, receipt = recorder.cluster.hubs[0].send_request("POST", "/v1/members", members)
+    if status != 200:
+        raise RuntimeError(f"the enrolment of the idle members got status {status}: {receipt}")
+    prepare_members(recorder)
+
+
 def main():
+    if "--idle-members" in OWN_ARGUMENTS:
+        record_load.prepare_members = add_idle_members
     list_tasks = Operator.list_tasks
     Operator.run_upgrade = run_upgrade
     Operator.list_tasks = lambda operator: (
