@@ -11,6 +11,7 @@ from rights_support import *
 
 OLD_BINARY = os.environ.get("KUMO_BINARY_2DEE6307")
 DAMAGED_VALUE = "3f9a1c77e0b54d2286aa41c9d7e3b05f"
+ACKNOWLEDGMENT = {"type": "loss.acknowledge", "site": "north", "item": "rice", "quantity": 5}
 # Automatic writes are planned once per second.
 PLANNING_SECONDS = 4
 
@@ -70,3 +71,10 @@ def advance_periods(hub, count):
 def advance_clocks(nodes, seconds):
     for node in nodes:
         node.send_request("PUT", "/v1/clock", {"advance_seconds": seconds})
+
+
+def book_loss(hub, quantity):
+    route = {"shipment": hub.send_request("POST", "/v1/shipment-codes")["shipment"], "from": "depot", "to": "north"}
+    hub.write_confirmed({"type": "shipment.dispatch", **route, "lines": [{"item": "rice", "quantity": 20}]})
+    line = {"item": "rice", "expected": 20, "quantity": 20 - quantity}
+    return hub.write_confirmed({"type": "shipment.receive", **route, "site": "north", "lines": [line]})
