@@ -1,8 +1,11 @@
 //! Groups of conflicts, and the actions that close a whole group.
 
+use std::sync::Arc;
+
 use axum::body::Body;
 use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode};
+use kumo_ledger::audit::MissedReceipts;
 use kumo_ledger::query::{
     self, ConflictGroupItem, ConflictItem, GroupAction, GroupError, GroupRequest,
 };
@@ -15,9 +18,9 @@ use kumo_view::{Rows, ViewKind, ViewReader};
 use serde::Deserialize;
 use utoipa::{IntoParams, ToSchema};
 
+use super::audit::read_page;
 use super::error::{ApiError, ApiResult};
 use super::error_codes::is_unsaved_key;
-use super::ledger::respond_with_page;
 use super::lengths::Lengths;
 use super::limits::{DEFAULT_TIMEOUT, MAX_JSON_BYTES};
 use super::names::filter_by_names;
@@ -100,23 +103,60 @@ impl From<GroupError> for ApiError {
     responses((status = 200, description = "One page", body = inline(List<ConflictGroupItem>))))]
 pub async fn list_conflict_groups(
     State(state): State<ApiState>,
-    parameters: Parameters<GroupFilter>,
+    Parameters {
+        read,
+        page,
+        route: filter,
+    }: Parameters<GroupFilter>,
 ) -> ApiResult {
-    respond_with_page(&state, parameters, true, |rows, filter, request| {
+    let reader = read.open_view(&state).await?;
+    let lengths = Lengths::from(&reader);
+    let list_groups = move |reader: &ViewReader, missed_receipts: &MissedReceipts| {
+        let request = query::PageRequest {
+            after: page.after.as_deref(),
+            limit: page.limit(),
+        };
         let mut page = search_list(filter.search.as_deref(), request, |request| {
             filter_by_names(
                 [&filter.writer, &filter.site],
                 request,
-                |[writer, site], request| query::list_conflict_groups(rows, writer, site, request),
+                |[writer, site], request| {
+                    query::list_conflict_groups(reader, writer, site, request, missed_receipts)
+                },
             )
         })?;
         for group in &mut page.items {
             group.instance = group.instance.filter(|_| filter.instances);
             group.truncate_changes();
         }
-        Ok(page)
-    })
-    .await
+        lengths.respond(page)
+    };
+    // Without a hub's answer, the page marks the groups that need one.
+    let result = run_with_missed_receipts(&state.node, &reader, list_groups).await;
+    Ok(result.map_err(|error| error.with_lengths(lengths))?.0)
+}
+
+/// Repeats `work` until it has all the pruned receipts that it needs. If no hub sends them, it returns the last result
+/// with that error.
+async fn run_with_missed_receipts<T: Send + 'static>(
+    node: &Node,
+    reader: &ViewReader,
+    work: impl Fn(&ViewReader, &MissedReceipts) -> ApiResult<T> + Send + Sync + 'static,
+) -> ApiResult<(T, Option<ApiError>)> {
+    let (work, mut receipts) = (Arc::new(work), MissedReceipts::default());
+    loop {
+        let (work, rows) = (work.clone(), reader.clone());
+        let (output, search) = Cost::Heavy
+            .run(move || Ok((work(&rows, &receipts)?, receipts)))
+            .await?;
+        if search.is_complete() {
+            return Ok((output, None));
+        }
+        receipts = match read_page(node, reader, search).await {
+            Ok(receipts) => receipts,
+            Err(error) => return Ok((output, Some(error))),
+        };
+    }
 }
 
 /// Lists every conflict of a group by id. A `conflict.correct` or `conflict.resolve` decides one of them alone.
@@ -214,9 +254,12 @@ async fn close_group(
         let pruned_error = reader.check_entry_known(id).err().filter(|_| !is_decided);
         let (lengths, digest) = (Lengths::from(&reader), reader.digest());
         let (node, fields) = (state.node.clone(), fields.clone());
-        let operations = Cost::Heavy
-            .run(move || build_operations(&node, &reader, id, action, &fields))
+        let (operations, hub_error) =
+            run_with_missed_receipts(&state.node, &reader, move |reader, missed_receipts| {
+                build_operations(&node, reader, id, action, &fields, missed_receipts)
+            })
             .await?;
+        let operations = operations.filter(|_| hub_error.is_none());
         // The order of corrections can split the remaining conflicts into several groups.
         let operations = operations.filter(|_| !has_saved_part || action == GroupAction::Resolve);
         let has_changed = operations.is_none();
@@ -239,6 +282,9 @@ async fn close_group(
                 return Err(error.mark_possibly_saved());
             }
             Err(lookup) if is_unsaved_key(&lookup) && has_changed => {
+                if let Some(error) = hub_error {
+                    return Err(error.with_doubt_of(&lookup));
+                }
                 let message = "the group's conflicts have changed since they were listed; check the new preview";
                 let error = ApiError::new(StatusCode::CONFLICT, CONDITION_FAILED.name(), message);
                 return Err(error.with_doubt_of(&lookup));
@@ -344,6 +390,7 @@ fn build_operations(
     id: EntryId,
     action: GroupAction,
     fields: &GroupAnnotations,
+    missed_receipts: &MissedReceipts,
 ) -> ApiResult<Option<Vec<Vec<u8>>>> {
     let request = GroupRequest {
         id,
@@ -352,7 +399,7 @@ fn build_operations(
         note: fields.note.as_deref(),
         operator: fields.operator.as_deref(),
     };
-    let mut operations = query::build_group_operations(reader, request)?;
+    let mut operations = query::build_group_operations(reader, request, missed_receipts)?;
     for operation in operations.iter_mut().flatten() {
         adapt_to_view(node, operation)?;
     }

@@ -139,6 +139,7 @@ pub const CONFLICT_GROUPS: List = List::new(
         "cause",
         "other_changes",
         "omitted_change_count",
+        "needs_hub",
     ],
 );
 pub const KEY_VALUES: List = List::new("/v1/kv", &["key", "value"]);

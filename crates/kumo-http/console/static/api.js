@@ -48,7 +48,7 @@ import { saveFile, tokenStorage } from "./app.js";
  * @property {number} reservation_shortfall
  * @property {boolean} needs_recount
  * @typedef {{kind: "handoff" | "loss" | "reservation", name: string | null, site: string, to: string | null, item: string, lot: string, quantity_before: number, quantity_after: number}} OtherChange
- * @typedef {{id: string, instance: number, cause: Conflict, conflict_count: number, conflicts: Conflict[], changes: StockChange[], other_changes?: OtherChange[], omitted_change_count?: number}} ConflictGroup
+ * @typedef {{id: string, instance: number, cause: Conflict, conflict_count: number, conflicts: Conflict[], changes: StockChange[], other_changes?: OtherChange[], omitted_change_count?: number, needs_hub?: boolean}} ConflictGroup
  * @typedef {object} HistoryItem
  * @property {number} position
  * @property {string} id

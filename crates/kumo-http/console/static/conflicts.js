@@ -215,6 +215,9 @@ async function renderGroup({ value: group, latest, confirmed }) {
     group.omitted_change_count
       ? createElement("p", {}, `Further changes, not listed: ${group.omitted_change_count}`)
       : "",
+    group.needs_hub
+      ? createElement("p", {}, "These figures may lack a part of the delivery. Recording it needs a link to a hub.")
+      : "",
   ];
   return createElement(
     "article",

@@ -81,6 +81,7 @@ pub fn list_conflict_groups(
             changes: Vec::new(),
             other_changes: Vec::new(),
             omitted_change_count: 0,
+            needs_hub: false,
             instance: Some(hash_conflict_ids(&group)),
         };
         preview_correction(

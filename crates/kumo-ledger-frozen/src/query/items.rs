@@ -176,6 +176,10 @@ pub struct ConflictGroupItem {
     /// The number of changes beyond the first 10,000 of either list. A correction makes them too. Omitted if 0.
     #[serde(default, skip_serializing_if = "is_default")]
     pub omitted_change_count: u64,
+    /// Whether the correction depends on pruned history, and no hub has answered. The preview may then lack a part of a
+    /// delivery, and the correction is refused. Omitted if false.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub needs_hub: bool,
     /// With `instances=true`, the value that restricts an action to exactly these conflicts.
     #[serde(default, skip_serializing_if = "is_default")]
     pub instance: Option<u64>,

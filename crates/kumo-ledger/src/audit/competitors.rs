@@ -4,22 +4,16 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use kumo_ledger_frozen::audit::CompetitorFilter;
-use kumo_log::EntryId;
-use kumo_view::{HistoryItem, SearchContext, ViewError, ViewReader};
+use kumo_view::{HistoryItem, SearchContext, ViewError};
 use serde_json::value::RawValue;
 
+use super::EntryWriter;
 use super::page::PartialPage;
-use super::scan::{
-    MAX_SEARCH_DISTANCE, get_operation, load_entry, load_stored_entry, take_last_step,
-};
-use super::{EntryWriter, LedgerHistory};
+use super::scan::{MAX_SEARCH_DISTANCE, get_operation, load_entry, take_last_step};
 use crate::has_earlier_rules;
 use crate::operation::{Action, Decision, decode_operations};
 use crate::query::{Page, list_resource_keys};
 use crate::rows::Table;
-
-/// About four times the backlog of a truck.
-const MAX_MISSED_ENTRY_COUNT: u64 = 1 << 20;
 
 /// Lists, nearest first, the applied operations of other logs at `positions` that use a row of `conflict`.
 ///
@@ -75,38 +69,6 @@ pub fn list_competitors(
     }
     (page.is_full, page.cursor) = (!positions.is_empty(), positions.end);
     Ok(page.into())
-}
-
-impl LedgerHistory {
-    /// Lists, nearest first, the applied entries before the conflict `id` that its writer may have missed, and whose
-    /// bytes satisfy `is_selected`. The search ends after [`MAX_MISSED_ENTRY_COUNT`] entries, or where history is pruned.
-    pub(crate) fn list_missed_entries(
-        reader: &ViewReader,
-        id: EntryId,
-        is_selected: impl Fn(&[u8]) -> bool,
-    ) -> Result<Vec<(EntryId, Vec<u8>)>, ViewError> {
-        let Some(conflict) = load_stored_entry(reader, id)? else {
-            return Ok(Vec::new());
-        };
-        let mut positions =
-            conflict.position.saturating_sub(MAX_MISSED_ENTRY_COUNT)..conflict.position;
-        let seen_count = conflict.entry().checkpoint_count;
-        let (mut entries, mut has_seen_entry) = (Vec::new(), false);
-        while !positions.is_empty() && !has_seen_entry {
-            let step = take_last_step(reader, &mut positions, |item| {
-                let is_seen = item.checkpoint_index < seen_count;
-                has_seen_entry |= is_seen;
-                let is_missed = !is_seen && item.outcome.is_applied() && item.id.log != id.log;
-                let bytes = get_operation(item).filter(|bytes| is_missed && is_selected(bytes));
-                Ok(bytes.map(|bytes| (item.id, bytes.to_vec())))
-            });
-            match step {
-                Err(ViewError::Pruned(_)) => break,
-                step => entries.extend(step?),
-            }
-        }
-        Ok(entries)
-    }
 }
 
 /// Returns the keys of the stock, shipments, reservations, tasks and values that an entry or its targets name.

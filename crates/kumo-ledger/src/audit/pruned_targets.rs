@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use kumo_log::EntryId;
 use kumo_log::field::write_integer;
-use kumo_view::{HistorySearch, SearchContext, ViewError, ViewReader};
+use kumo_view::{HistoryItem, HistorySearch, SearchContext, ViewError, ViewReader};
 use serde::{Deserialize, Serialize};
 
 use super::forgotten_decisions::{PRUNED_PROBLEM, find_problem, has_decision_row, list_target_ids};
@@ -16,12 +16,12 @@ use crate::tag;
 /// The most entries of one query.
 const MAX_ENTRY_COUNT: usize = 64;
 /// An answer ends after the entry that takes it past this size.
-const MAX_ANSWER_BYTES: usize = 2 << 20;
+pub(super) const MAX_ANSWER_BYTES: usize = 2 << 20;
 
 /// An entry as a hub has it.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct PrunedTarget {
-    id: EntryId,
+    pub(super) id: EntryId,
     /// Its operation.
     pub bytes: Vec<u8>,
     timestamp_ms: i64,
@@ -29,6 +29,21 @@ pub struct PrunedTarget {
     is_applied: bool,
     /// Why it cannot be decided again.
     pub(super) problem: Option<String>,
+}
+
+impl PrunedTarget {
+    /// Describes `entry`, whose operation is `bytes`.
+    pub(super) fn new(entry: &HistoryItem, bytes: &[u8]) -> Self {
+        Self {
+            id: entry.id,
+            bytes: bytes.to_vec(),
+            timestamp_ms: entry.entry().timestamp_ms,
+            // An entry of a merged chain counts the checkpoints of that chain.
+            checkpoint_count: entry.entry().checkpoint_count.min(entry.checkpoint_index),
+            is_applied: entry.outcome.is_applied(),
+            problem: None,
+        }
+    }
 }
 
 /// The entries that hubs have sent.
@@ -85,13 +100,8 @@ impl TargetSearch {
                 return Err(ViewError::Pruned(format!("the decisions on entry {id}")));
             }
             targets.push(PrunedTarget {
-                id,
-                bytes: bytes.to_vec(),
-                timestamp_ms: entry.entry().timestamp_ms,
-                // An entry of a merged chain counts the checkpoints of that chain.
-                checkpoint_count: entry.entry().checkpoint_count.min(entry.checkpoint_index),
-                is_applied: entry.outcome.is_applied(),
                 problem: problem.map(String::from),
+                ..PrunedTarget::new(entry, bytes)
             });
             byte_count += bytes.len();
             if byte_count > MAX_ANSWER_BYTES || context.is_cancelled() {
@@ -118,7 +128,7 @@ pub(super) fn list_queries(
     Ok(ids.chunks(MAX_ENTRY_COUNT).map(encode_query).collect())
 }
 
-pub(super) fn decode_answers(answers: &[Vec<u8>]) -> Result<PrunedTargets, ViewError> {
+pub(super) fn decode_answers(answers: &[&Vec<u8>]) -> Result<PrunedTargets, ViewError> {
     let mut targets = PrunedTargets::new();
     for answer in answers {
         let items: Vec<PrunedTarget> = decode_message(answer)?;

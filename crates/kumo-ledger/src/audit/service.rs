@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::repeats::RepeatSearch;
 use super::{
     CardSearch, PeriodSearch, UnmarkedSearch, WriterSearch, dated_counts, earlier_writes,
-    forgotten_decisions, pruned_targets, split_corrections, stale_counts,
+    forgotten_decisions, missed_receipts, pruned_targets, split_corrections, stale_counts,
 };
 use crate::postings::{ExtractQuery, IndexRequest, RunLengths, SiteIndex};
 
@@ -31,6 +31,7 @@ pub(super) enum Query {
     CurrentExtractV1(ExtractQuery),
     Repeats(RepeatSearch),
     Successors(super::SuccessorSearch),
+    MissedReceipts(Vec<missed_receipts::ReceiptSearch>),
 }
 
 pub(crate) fn encode_extract_query(query: ExtractQuery, needs_current_revision: bool) -> Vec<u8> {
@@ -61,6 +62,9 @@ impl HistoryService for LedgerHistory {
             }
             Query::Repeats(search) => encode_message(&search.search_confirmed(end, context)?),
             Query::Successors(search) => encode_message(&search.search_confirmed(end, context)?),
+            Query::MissedReceipts(searches) => {
+                encode_message(&missed_receipts::search_confirmed(searches, end, context)?)
+            }
             Query::Unmarked(search) => {
                 encode_message(&search.search_range(0..end, Default::default(), context)?)
             }
@@ -149,10 +153,11 @@ impl HistoryService for LedgerHistory {
         operations: &[Vec<u8>],
         context: SearchContext<'_>,
     ) -> Result<Vec<Vec<u8>>, ViewError> {
-        match forgotten_decisions::needs_check(operations, context.reader) {
-            true => pruned_targets::list_queries(operations, context),
-            false => Ok(Vec::new()),
+        let mut queries = split_corrections::list_queries(operations, context.reader)?;
+        if forgotten_decisions::needs_check(operations, context.reader) {
+            queries.extend(pruned_targets::list_queries(operations, context)?);
         }
+        Ok(queries)
     }
 
     fn apply_answers(
@@ -162,17 +167,22 @@ impl HistoryService for LedgerHistory {
         answers: &[Vec<u8>],
         context: SearchContext<'_>,
     ) -> Result<Option<(usize, kumo_view::Refusal)>, ViewError> {
-        if !forgotten_decisions::needs_check(operations, context.reader) {
-            return Ok(None);
+        // Missed receipts are a JSON object, and targets are an array.
+        let (receipt_answers, target_answers): (Vec<_>, Vec<_>) =
+            answers.iter().partition(|answer| answer.starts_with(b"{"));
+        if forgotten_decisions::needs_check(operations, context.reader) {
+            let targets = pruned_targets::decode_answers(&target_answers)?;
+            for bytes in &mut *operations {
+                pruned_targets::embed_targets(bytes, &targets, context.reader)?;
+            }
+            if precheck
+                && let Some(refusal) =
+                    forgotten_decisions::find_refusal(operations, &targets, context)?
+            {
+                return Ok(Some(refusal));
+            }
         }
-        let targets = pruned_targets::decode_answers(answers)?;
-        for bytes in &mut *operations {
-            pruned_targets::embed_targets(bytes, &targets, context.reader)?;
-        }
-        match precheck {
-            true => forgotten_decisions::find_refusal(operations, &targets, context),
-            false => Ok(None),
-        }
+        split_corrections::insert_amendments(operations, &receipt_answers, context.reader)
     }
 
     fn check_write(
@@ -188,7 +198,6 @@ impl HistoryService for LedgerHistory {
         if stale_counts::needs_check(operations, reader) {
             stale_counts::mark_stale_counts(operations, now_ms, reader)?;
         }
-        split_corrections::insert_amendments(operations, reader)?;
         earlier_writes::check_write(operations, precheck, reader)
     }
 }

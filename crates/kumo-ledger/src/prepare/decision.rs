@@ -11,7 +11,7 @@ use crate::operation::{
     Target, TargetLine, decode_operations,
 };
 use crate::reason::NOT_FOUND;
-use crate::rows::{DecisionRow, RecountCauses, StockKey, Table};
+use crate::rows::{ConflictTime, DecisionRow, RecountCauses, StockKey, Table, decode_record};
 use crate::{MAX_LIST_LENGTH, tag};
 
 /// Beyond this size, a correction does not embed its conflict. It leaves room for the other fields of 1,000 decisions.
@@ -100,10 +100,7 @@ impl Preparer<'_> {
         buffer: &'b mut Vec<u8>,
     ) -> Result<Target<'b>, ViewError> {
         let (id, key) = (decision.id, Conflict::encode_key(decision.id));
-        let entry = (self.view.read_operation)(id);
-        let timestamp_ms =
-            (entry.as_ref().ok()).and_then(|entry| Some(entry.as_ref()?.timestamp_ms));
-        let decode_target = |bytes: Vec<u8>| {
+        let decode_target = |bytes: Vec<u8>, timestamp_ms: Option<i64>| {
             let buffer = buffer;
             *buffer = bytes;
             let target = Target::from_entry(buffer);
@@ -113,13 +110,23 @@ impl Preparer<'_> {
         };
         let slot = self.executor.transaction.resolve_key(&key);
         if let Some(value) = self.executor.transaction.get(slot) {
-            return Ok(decode_target(
-                Conflict::decode(&key, value)?.operation.to_vec(),
-            ));
+            let bytes = Conflict::decode(&key, value)?.operation.to_vec();
+            let slot = (self.executor.transaction).resolve_key(&ConflictTime::encode_key(id));
+            let value = self.executor.transaction.get(slot);
+            let timestamp_ms = match value.map(decode_record::<ConflictTime>).transpose()? {
+                Some(row) => Some(row.timestamp_ms),
+                None if Target::from_entry(&bytes).operations.is_empty() => None,
+                // The conflict precedes rules version 6.
+                None => {
+                    ((self.view.read_operation)(id).ok().flatten()).map(|entry| entry.timestamp_ms)
+                }
+            };
+            return Ok(decode_target(bytes, timestamp_ms));
         }
         if matches!(decision.kind, DecisionKind::Correct | DecisionKind::Resolve) {
             return Ok(Target::from_entry(&[]));
         }
+        let entry = (self.view.read_operation)(id);
         if matches!(&entry, Ok(Some(entry)) if entry.outcome.reason() == Some(Reason::DUPLICATE)) {
             self.executor.reject(NOT_FOUND, || {
                 format!(
@@ -132,7 +139,7 @@ impl Preparer<'_> {
             Ok(Some(entry))
                 if entry.outcome.is_applied() || self.find_decision_row(decision).is_some() =>
             {
-                Ok(decode_target(entry.bytes))
+                Ok(decode_target(entry.bytes, Some(entry.timestamp_ms)))
             }
             Ok(Some(_)) => Err("is rejected"),
             Ok(None) => Err("is not in this node's view"),

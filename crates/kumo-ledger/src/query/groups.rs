@@ -1,7 +1,7 @@
 //! Groups of conflicts, and the operations that close a whole group.
 
 mod batches;
-pub(super) mod split_deliveries;
+pub(crate) mod split_deliveries;
 
 use std::collections::BTreeSet;
 
@@ -19,6 +19,7 @@ use super::{
     MAX_PAGE_BYTES, Page, PageBuilder, PageRequest, QueryError, frozen, has_earlier_rules,
 };
 use crate::Ledger;
+use crate::audit::MissedReceipts;
 use crate::operation::decode_operations;
 use crate::reason::{CONDITION_FAILED, SITE_NOT_ALLOWED};
 
@@ -43,6 +44,7 @@ pub fn list_conflict_groups(
     writer: Option<&str>,
     site: Option<&str>,
     request: PageRequest<'_>,
+    missed_receipts: &MissedReceipts,
 ) -> Result<Page<ConflictGroupItem>, QueryError> {
     if has_earlier_rules(reader) {
         let offers = EndedOffers::search_history(reader)?;
@@ -67,7 +69,7 @@ pub fn list_conflict_groups(
                 .iter()
                 .any(|record| filter.matches(reader, &record.as_conflict()))
         {
-            let item = describe_group(reader, group)?;
+            let item = describe_group(reader, group, missed_receipts)?;
             let byte_count = count_json_bytes(&item);
             if page.push(item, byte_count, || id.to_string()).is_break() {
                 break;
@@ -88,10 +90,11 @@ pub fn list_group_conflicts(
 }
 
 /// Returns the operations, one entry each, that close a group, or `None` if it is not the expected instance. There
-/// are none if the request's `id` is no unresolved conflict.
+/// are none if the request's `id` is no unresolved conflict. They are valid only if `missed_receipts` stays complete.
 pub fn build_group_operations(
     reader: &ViewReader,
     request: GroupRequest<'_>,
+    missed_receipts: &MissedReceipts,
 ) -> Result<Option<Vec<Vec<u8>>>, GroupError> {
     let GroupRequest {
         id,
@@ -122,7 +125,7 @@ pub fn build_group_operations(
     let amendments = match action {
         GroupAction::Correct => {
             let conflicts = Vec::from_iter(records.iter().map(ConflictRecord::as_conflict));
-            draft_correction_amendments(reader, &conflicts)?
+            draft_correction_amendments(reader, &conflicts, missed_receipts)?
         }
         GroupAction::Resolve => Vec::new(),
     };
@@ -188,6 +191,7 @@ fn sort_for_correction(mut group: Vec<ConflictRecord>) -> Vec<ConflictRecord> {
 fn describe_group(
     reader: &ViewReader,
     group: Vec<ConflictRecord>,
+    missed_receipts: &MissedReceipts,
 ) -> Result<ConflictGroupItem, ViewError> {
     let (mut conflicts, mut byte_count) = (Vec::new(), 0);
     for record in group.iter().take(MAX_LISTED_CONFLICT_COUNT) {
@@ -208,8 +212,10 @@ fn describe_group(
         changes: Vec::new(),
         other_changes: Vec::new(),
         omitted_change_count: 0,
+        needs_hub: false,
         instance: Some(frozen::hash_conflict_ids(&group)),
     };
-    preview_correction(reader, &group, &mut item)?;
+    preview_correction(reader, &group, missed_receipts, &mut item)?;
+    item.needs_hub = (group.iter()).any(|record| missed_receipts.is_pending(record.id));
     Ok(item)
 }

@@ -3,7 +3,7 @@
 //! Each function reads the rows of any rules version.
 
 mod conflicts;
-mod groups;
+pub(crate) mod groups;
 mod opened;
 mod policies;
 pub(crate) mod preview;

@@ -9,9 +9,10 @@ use serde_json::{Value, json};
 
 use super::groups::split_deliveries::draft_amendments;
 use super::{ConflictGroupItem, OtherChangeItem, StockChangeItem, convert_text};
+use crate::audit::MissedReceipts;
 use crate::prepare::prepare_entry;
 use crate::reason::NOT_FOUND;
-use crate::rows::{StockRow, Table, TransitRow, decode_key, decode_record};
+use crate::rows::{ConflictTime, StockRow, Table, TransitRow, decode_key, decode_record};
 use crate::{Ledger, parse_operation};
 
 /// The correction of a group, after it has run on a copy of the rows.
@@ -25,19 +26,21 @@ struct Correction<'a> {
 pub(crate) fn draft_correction_amendments(
     reader: &ViewReader,
     conflicts: &[Conflict<'_>],
+    missed_receipts: &MissedReceipts,
 ) -> Result<Vec<Value>, ViewError> {
-    Ok(execute_corrections(reader, conflicts, Vec::new())?.amendments)
+    Ok(execute_corrections(reader, conflicts, missed_receipts, Vec::new())?.amendments)
 }
 
 /// Corrects `group` in its order, after the amendments that this needs.
 fn simulate_correction<'a>(
     reader: &'a ViewReader,
     group: &[Conflict<'_>],
+    missed_receipts: &MissedReceipts,
 ) -> Result<Correction<'a>, ViewError> {
-    let correction = execute_corrections(reader, group, Vec::new())?;
+    let correction = execute_corrections(reader, group, missed_receipts, Vec::new())?;
     match correction.amendments.is_empty() {
         true => Ok(correction),
-        false => execute_corrections(reader, group, correction.amendments),
+        false => execute_corrections(reader, group, missed_receipts, correction.amendments),
     }
 }
 
@@ -45,6 +48,7 @@ fn simulate_correction<'a>(
 fn execute_corrections<'a>(
     reader: &'a ViewReader,
     group: &[Conflict<'_>],
+    missed_receipts: &MissedReceipts,
     mut amendments: Vec<Value>,
 ) -> Result<Correction<'a>, ViewError> {
     let (chain, mut overlay) = (reader.chain(), RowOverlay::new(reader));
@@ -62,20 +66,30 @@ fn execute_corrections<'a>(
         may_lack_own_writes: false,
         restrictions: &[],
         writer_role_start: 0,
-        read_operation: &|id| reader.read_operation(id),
+        // An open conflict's rows decide its correction. Reading its entry would decode a checkpoint for each.
+        read_operation: &|id| match reader.get(&ConflictTime::encode_key(id))? {
+            Some(_) => Ok(None),
+            None => reader.read_operation(id),
+        },
     };
     let (needs_drafts, mut start) = (amendments.is_empty(), 0);
     for conflict in group {
         if needs_drafts && conflict.outcome.decode(&Ledger).reason() == Some(NOT_FOUND) {
-            amendments.extend(draft_amendments(reader, conflict, &mut |key| {
-                let slot = overlay.resolve_key(key);
-                overlay.get(slot).map(<[u8]>::to_vec)
-            })?);
+            amendments.extend(draft_amendments(
+                reader,
+                conflict,
+                missed_receipts,
+                &mut |key| {
+                    let slot = overlay.resolve_key(key);
+                    overlay.get(slot).map(<[u8]>::to_vec)
+                },
+            )?);
         }
         let correction = json!({"type": "conflict.correct", "id": conflict.id.to_string()});
         for operation in amendments[start..].iter().chain([&correction]) {
-            let bytes = parse_operation(operation.to_string().as_bytes())
+            let mut bytes = parse_operation(operation.to_string().as_bytes())
                 .expect("its names and figures are those of an entry");
+            missed_receipts.embed_target(&mut bytes, reader)?;
             overlay.keys.clear();
             // Preparation executes the operation. The write reports a refusal.
             prepare_entry(
@@ -98,10 +112,11 @@ fn execute_corrections<'a>(
 pub(super) fn preview_correction(
     reader: &ViewReader,
     group: &[ConflictRecord],
+    missed_receipts: &MissedReceipts,
     item: &mut ConflictGroupItem,
 ) -> Result<(), ViewError> {
     let conflicts = Vec::from_iter(group.iter().map(ConflictRecord::as_conflict));
-    let overlay = simulate_correction(reader, &conflicts)?.overlay;
+    let overlay = simulate_correction(reader, &conflicts, missed_receipts)?.overlay;
     for (key, after) in &overlay.rows {
         let before = reader.get(key)?;
         let values = [before.as_deref(), after.as_deref()];

@@ -101,6 +101,23 @@ impl ConflictOrigin {
     }
 }
 
+/// A [record](super::decode_record) for an open conflict with goods, from rules version 6 on. Its correction compares
+/// that time with counts, and must flag the same rows on a node that has pruned the entry.
+#[derive(Serialize, Deserialize)]
+pub struct ConflictTime {
+    /// The entry's timestamp.
+    pub timestamp_ms: i64,
+}
+
+impl ConflictTime {
+    /// Returns the key of the row for the conflict `id`.
+    pub fn encode_key(id: EntryId) -> [u8; 25] {
+        let mut key = DecisionRow::encode_key(id);
+        key[0] = super::Table::ConflictTime as u8;
+        key
+    }
+}
+
 /// A [record](super::decode_record) that the raise writes for an open conflict with acceptances of rules version 2,
 /// which name no source.
 #[derive(Default, Serialize, Deserialize)]

@@ -21,7 +21,9 @@ pub use kumo_ledger_frozen::formats::{StockKey, decode_key};
 use kumo_log::{DecodeError, codec};
 use serde::{Deserialize, Serialize};
 
-pub use self::decision::{AcceptanceSources, AmendedLine, ConflictOrigin, DecisionRow};
+pub use self::decision::{
+    AcceptanceSources, AmendedLine, ConflictOrigin, ConflictTime, DecisionRow,
+};
 pub(crate) use self::last_count::{LastCount, RECORDING_MARGIN_SECONDS, Recording};
 pub use self::line_record::{LastAcceptance, LastReceipt, LineRecord, PreviousTrip};
 pub use self::loss::LossParts;
@@ -74,6 +76,8 @@ pub enum Table {
     Receipts = b'R',
     /// By site: a [`SiteRow`].
     Site = b'S',
+    /// By [the id of an open conflict](ConflictTime::encode_key): its [`ConflictTime`].
+    ConflictTime = b'T',
     /// By item: a [`ProtectionRow`].
     Protection = b'U',
     /// By item and key of a member: the [stamp](ProtectionRow::stamp) of the last protection that it has received.

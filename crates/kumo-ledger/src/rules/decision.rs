@@ -10,8 +10,8 @@ use crate::operation::{
 };
 use crate::reason::{NOT_FOUND, VOID_ENTRY_PROBLEM};
 use crate::rows::{
-    ConflictOrigin, DecisionRow, Recording, RecountCauses, StockKey, StockRow, TransitRow,
-    WriterPeriod,
+    ConflictOrigin, ConflictTime, DecisionRow, Recording, RecountCauses, StockKey, StockRow,
+    TransitRow, WriterPeriod,
 };
 
 /// The conflict of a decision's target.
@@ -108,6 +108,11 @@ impl Executor<'_> {
                 let target = Target::from_entry(conflict.operation);
                 if !self.is_rejected() {
                     self.transaction.delete(conflict_slot);
+                    if self.has_rules_6() {
+                        let slot =
+                            (self.transaction).resolve_key(&ConflictTime::encode_key(decision.id));
+                        self.transaction.delete(slot);
+                    }
                     self.flag_acceptance_sources(decision.id, &target);
                     if decision.kind == DecisionKind::Correct {
                         self.write_tombstone(decision.id, &target);
@@ -280,8 +285,15 @@ impl Executor<'_> {
         })
     }
 
-    /// Records that the entry, which becomes a conflict, follows the gaps of its period, if that has any.
+    /// Records the time of the entry, which becomes a conflict, and that it follows the gaps of its period, if that has any.
     pub(super) fn record_conflict_origin(&mut self) {
+        if self.has_rules_6() {
+            let slot = (self.transaction).resolve_key(&ConflictTime::encode_key(self.context.id));
+            let row = ConflictTime {
+                timestamp_ms: self.context.timestamp_ms,
+            };
+            self.transaction.put(slot, &codec::encode(&row));
+        }
         let WriterPeriod {
             period,
             is_outdated,

@@ -4,9 +4,10 @@ use serde_json::{Value, json};
 
 use crate::audit::{list_fields, read_all_pages};
 use crate::corrections::{
-    correct_all_groups, start_offline_devices, start_partitioned, start_partitioned_with_rules,
+    build_count, correct_all_groups, start_offline_devices, start_partitioned,
+    start_partitioned_with_rules,
 };
-use crate::support::{TestNode, build_issue, build_receive};
+use crate::support::{TestNode, build_issue, build_receive, wait_until};
 
 fn get_id(receipt: &Value) -> &str {
     receipt["id"].as_str().unwrap()
@@ -97,6 +98,82 @@ fn correction_of_one_conflict_counts_both_parts_of_a_delivery() {
         assert_eq!(list_losses(&hub), json!([3]));
         assert_explained_card(&hub, "camp");
     }
+}
+
+#[test]
+fn a_device_that_has_pruned_a_part_of_a_delivery_corrects_it_like_the_hub() {
+    let first_part = build_receipt("S", &[("rice", 60, 60), ("oil", 40, 40)]);
+    let last_part = build_receipt("S", &[("rice", 100, 37), ("oil", 40, 0)]);
+    for (is_conflict_pruned, is_group) in [(true, true), (true, false), (false, true)] {
+        let (hub, [mut device]) = start_partitioned(&build_shipment());
+        hub.write_confirmed(std::slice::from_ref(&last_part));
+        let part = device.write(first_part.clone());
+        if is_conflict_pruned {
+            device.reconnect(&hub);
+        }
+        hub.write_until_snapshot();
+        device.reconnect(&hub);
+        let mut tablet = hub.start_member("tablet", &["writer"]);
+        assert_eq!(tablet.get("/v1/history?from=5").status, 410);
+        let expected = hub.get_items("/v1/conflict-groups");
+        assert_eq!(tablet.get_items("/v1/conflict-groups"), expected);
+
+        let (path, body, refusal_status) = match is_group {
+            true => (
+                format!("/v1/conflict-groups/{}/correct", get_id(&part)),
+                json!({}),
+                410,
+            ),
+            false => (
+                "/v1/operations".to_owned(),
+                json!({"type": "conflict.correct", "id": get_id(&part)}),
+                409,
+            ),
+        };
+        tablet.disconnect();
+        assert_eq!(
+            tablet.get_items("/v1/conflict-groups")[0]["needs_hub"],
+            true
+        );
+        assert_eq!(tablet.post(&path, &body).status, refusal_status);
+        tablet.reconnect(&hub);
+        wait_until("the tablet reaches the hub", || {
+            tablet.get_items("/v1/conflict-groups") == expected
+        });
+        tablet
+            .post(&format!("{path}?wait=confirmed"), &body)
+            .expect_ok();
+        tablet.wait_for_same_view(&hub);
+        assert_eq!(
+            hub.get_quantities("?site=camp"),
+            json!({"camp/oil/": 40, "camp/rice/": 97})
+        );
+        assert_eq!(list_losses(&hub), json!([3]));
+        assert_eq!(hub.get_items("/v1/shipments"), json!([]));
+        assert_explained_card(&hub, "camp");
+    }
+}
+
+#[test]
+fn a_device_that_has_pruned_a_conflict_flags_the_same_rows_as_the_hub() {
+    let (hub, [mut device]) = start_partitioned(&[
+        build_receive("north", "rice", 10),
+        build_receive("south", "rice", 10),
+        build_count("south", "rice", 7),
+    ]);
+    hub.write_confirmed(&[build_issue("north", "rice", 10)]);
+    device.write(json!({"type": "stock.move", "from": "north", "to": "south", "item": "rice", "quantity": 1}));
+    device.reconnect(&hub);
+    hub.write_until_snapshot();
+    let mut tablet = hub.start_member("tablet", &["writer"]);
+    assert_eq!(tablet.get("/v1/history?from=5").status, 410);
+    tablet.disconnect();
+    let groups = hub.get_items("/v1/conflict-groups");
+    assert_eq!(tablet.get_items("/v1/conflict-groups"), groups);
+    assert_eq!(correct_all_groups(&tablet), 1);
+    tablet.reconnect(&hub);
+    let entries = read_all_pages(&hub, "/v1/history?from=70000");
+    assert!(json!(entries).to_string().contains("observed_target_time"));
 }
 
 #[test]

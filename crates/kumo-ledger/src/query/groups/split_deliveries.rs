@@ -7,11 +7,10 @@ use kumo_log::EntryId;
 use kumo_view::{Conflict, ViewError, ViewReader};
 use serde_json::{Value, json};
 
-use crate::audit::LedgerHistory;
+use crate::audit::MissedReceipts;
 use crate::operation::{Action, Line, Movement, MovementKind, Target};
 use crate::query::convert_text;
 use crate::rows::{DecisionRow, LossParts, Table, TransitRow, decode_record};
-use crate::tag;
 
 /// Returns the value of a key after the earlier corrections of the group.
 type RowReader<'a> = dyn FnMut(&[u8]) -> Option<Vec<u8>> + 'a;
@@ -20,28 +19,31 @@ type RowReader<'a> = dyn FnMut(&[u8]) -> Option<Vec<u8>> + 'a;
 pub(in crate::query) fn draft_amendments(
     reader: &ViewReader,
     conflict: &Conflict<'_>,
+    missed_receipts: &MissedReceipts,
     read_row: &mut RowReader<'_>,
 ) -> Result<Vec<Value>, ViewError> {
     let mut amendments = Vec::new();
     let Some(target) = load_target(conflict.id, conflict.operation, read_row)? else {
         return Ok(amendments);
     };
+    let mut missed_entries = None;
     for receipt in list_receipts(&target) {
         let Some(deficits) = compute_deficits(receipt, read_row)? else {
             continue;
         };
-        let entries = LedgerHistory::list_missed_entries(reader, conflict.id, |bytes| {
-            let may_have_receipt = matches!(
-                bytes.first(),
-                Some(&(tag::SHIPMENT_RECEIVE | tag::HANDOFF_ACCEPT | tag::BATCH))
-            );
-            may_have_receipt
-                && list_receipts(&Target::from_entry(bytes))
-                    .any(|other| has_same_route(other, receipt))
-        })?;
+        let entries = match &missed_entries {
+            Some(entries) => entries,
+            None => {
+                missed_entries.insert(missed_receipts.list_entries(reader, conflict.id, &target)?)
+            }
+        };
         let mut others = Vec::new();
-        for (id, bytes) in &entries {
-            others.extend(load_target(*id, bytes, read_row)?.map(|target| (*id, target)));
+        for (id, bytes) in entries {
+            if let Some(other) = load_target(*id, bytes, read_row)?
+                && list_receipts(&other).any(|other| has_same_route(other, receipt))
+            {
+                others.push((*id, other));
+            }
         }
         let is_repeated = (others.iter().flat_map(|(_, target)| list_receipts(target)))
             .any(|other| has_same_route(other, receipt) && has_same_goods(other, receipt));
@@ -67,7 +69,9 @@ fn load_target<'a>(
 }
 
 /// Lists the receipts at the destination of their shipment.
-fn list_receipts<'a, 'b>(target: &'b Target<'a>) -> impl Iterator<Item = &'b Movement<'a>> {
+pub(crate) fn list_receipts<'a, 'b>(
+    target: &'b Target<'a>,
+) -> impl Iterator<Item = &'b Movement<'a>> {
     (target.operations.iter()).filter_map(|operation| match &operation.action {
         Action::Move(movement) => match movement.kind {
             MovementKind::Receipt(shipment) if movement.destination == Some(shipment.to) => {
@@ -79,10 +83,13 @@ fn list_receipts<'a, 'b>(target: &'b Target<'a>) -> impl Iterator<Item = &'b Mov
     })
 }
 
+/// Returns the name, source and destination of the shipment of `receipt`.
+pub(crate) fn get_route<'a>(receipt: &Movement<'a>) -> Option<[&'a [u8]; 3]> {
+    (receipt.shipment()).map(|shipment| [shipment.name, shipment.from, shipment.to])
+}
+
 fn has_same_route(first: &Movement<'_>, second: &Movement<'_>) -> bool {
-    let [first, second] = [first.shipment(), second.shipment()]
-        .map(|shipment| shipment.map(|shipment| [shipment.name, shipment.from, shipment.to]));
-    first == second
+    get_route(first) == get_route(second)
 }
 
 fn has_same_goods<'a>(first: &Movement<'a>, second: &Movement<'a>) -> bool {
