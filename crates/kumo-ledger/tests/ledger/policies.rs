@@ -95,7 +95,7 @@ fn lot_is_held_until_each_hold_is_released() {
         view.write("admin", json!({"type": "lot.release", "hold": hold}));
     }
     view.write("ana", build_issue(8));
-    assert_eq!(view.list_tables(), "s");
+    assert_eq!(view.list_tables(), "Ts");
 }
 
 /// Returns a view with 10 of each lot. `old` expired yesterday, and `held` is on hold.

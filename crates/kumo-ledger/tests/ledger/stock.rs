@@ -83,7 +83,7 @@ fn batch_applies_whole_or_not_at_all() {
     assert_eq!(view.merge(&batch), "insufficient_stock");
     assert_eq!(
         (view.get_exact_balances(), view.list_tables()),
-        ([9, 0], "Js".into())
+        ([9, 0], "JTs".into())
     );
 }
 
