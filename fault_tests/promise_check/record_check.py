@@ -381,7 +381,10 @@ class Checker:
         operation, writer = entry.get("operation") or {}, entry["writer"]
         if entry["kind"] == "operation" and entry.get("writer_key") not in (None, ledger.keys.get(writer)):
             self.check(
-                "G24", "an entry of a replaced key is rejected", entry["reason"] in ("writer_revoked", "waived"), entry
+                "G24",
+                "an entry of a replaced key is rejected",
+                entry["reason"] in ("writer_revoked", "waived", "duplicate"),
+                entry,
             )
         if ledger.find_site_limit(writer) is not None and operation.get("type") in (
             "stock.receive",
@@ -618,9 +621,14 @@ class Checker:
             and self.find_period(entries[1]["position"])
             > self.find_period_at(entries[0]["writer"], first_attempt["start"] - 2, min) + 1
             and not entries[1]["operation"]["type"].startswith(("kv.", "task."))
-            and self.has_flagged_rows(entries[1]["operation"])
+            and self.has_flagged_rows(entries[1])
         ):
-            return labels.FORGOTTEN_KEY
+            if entries[0]["position"] < self.raise_length:
+                return labels.EARLIER_RULES
+            is_first_attempt, is_retry = (
+                entry["request"]["type"] == expected for entry, expected in zip(entries, ("issued", "issued_earlier"))
+            )
+            return is_first_attempt and is_retry and labels.LATE_RETRY
         if any(entry["reason"] for entry in entries[1:]):
             return (
                 labels.FORGOTTEN_KEY
@@ -633,14 +641,21 @@ class Checker:
             return labels.REPEATED_RETRY
         return not first_attempt["is_issued"] and labels.FORGOTTEN_KEY
 
-    def has_flagged_rows(self, operation):
-        """Whether the final rows of `operation` need a recount, at the sites where no count clears that flag."""
-        flagged_rows = {(row["site"], row["item"]) for row in self.lists["stock"] if row.get("needs_recount")}
+    def has_flagged_rows(self, entry):
+        """Whether each row of `entry` finally needs a recount, or has a later count."""
+        rows = {(row["site"], row["item"]) for row in self.lists["stock"] if row.get("needs_recount")}
+        rows.update(
+            (inner["site"], inner["item"])
+            for later in self.history
+            if later["position"] > entry["position"] and later["kind"] == "operation"
+            for inner in later["operation"].get("operations", [later["operation"]])
+            if inner["type"] == "stock.count"
+        )
         return all(
-            (inner[field], inner["item"]) in flagged_rows
-            for inner in operation.get("operations", [operation])
+            (inner[field], inner["item"]) in rows
+            for inner in entry["operation"].get("operations", [entry["operation"]])
             for field in ("site", "from", "to")
-            if field in inner and "item" in inner and is_modelled_site(inner[field])
+            if field in inner and "item" in inner
         )
 
     def explain_refused_retry(self, records, retry):
@@ -652,15 +667,17 @@ class Checker:
         )
 
     def explain_rejected_replay(self, receipts):
-        """Explains the receipts of entries that their writer rejected as `duplicate`, and the merge as `writer_revoked`."""
+        """Explains the receipts of entries that their writer rejected as `duplicate`, and earlier rules as `writer_revoked`."""
         entries = [self.by_id[receipt[0]] for receipt in receipts if receipt[0] in self.by_id]
         return (
             all(
-                entry.get("request") == {"type": "duplicate"} and entry["reason"] in ("duplicate", "writer_revoked")
+                entry.get("request") == {"type": "duplicate"}
+                and entry["reason"] in ("duplicate", "writer_revoked")
+                and entry["position"] < self.raise_length
                 for entry in entries
                 if entry["writer_outcome"] != "applied"
             )
-            and labels.REVOKED_DUPLICATE
+            and labels.EARLIER_RULES
         )
 
     def is_reversed_retry(self, entry, by_note):

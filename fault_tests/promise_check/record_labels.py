@@ -4,7 +4,7 @@ NEW = "NEW"
 
 REPEATED_RETRY = "known issue: a retry counts twice on a restored node"
 REVOKED_ISSUE = "known issue: a removed or demoted device issues its share"
-REVOKED_DUPLICATE = "scale1: the duplicate of a removed or demoted writer becomes writer_revoked"
+LATE_RETRY = "known issue: the retry of an issued key merges two periods after its first attempt"
 FORGOTTEN_AMENDMENT = "known issue: a reversal merges two periods after an amendment"
 EARLIER_RULES = "known issue: earlier rules stay in force until the raise"
 DAMAGED_CHECKPOINT = "known issue: a node that must replay a damaged checkpoint refuses requests"

@@ -296,9 +296,10 @@ class Ledger:
         note = get_client_note(operation)
         is_repeated = note in self.tables["request"]
         key = self.keys.get(entry["writer"])
+        is_revoked = "writer" not in self.members.get(entry["writer"], ()) or (entry.get("writer_key") or key) != key
         if reported_reason == "waived" or (entry.get("request") or {}).get("type") == "late_copy":
             reason = reported_reason
-        elif "writer" not in self.members.get(entry["writer"], ()) or (entry.get("writer_key") or key) != key:
+        elif is_revoked and not (reported_reason == "duplicate" and self.rules_version >= 6):
             reason = "writer_revoked"
         elif reported_reason in ("duplicate", "retry_undecidable"):
             reason = reported_reason if is_repeated or reported_reason != "duplicate" else "any reason but duplicate"

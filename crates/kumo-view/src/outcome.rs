@@ -26,7 +26,8 @@ impl Reason {
     /// [tolerate](Application::tolerates_duplicate) that.
     pub const RETRY_UNDECIDABLE: Self = Self::from_parts(9, "retry_undecidable");
     /// Both [`WRITER_REVOKED`](Self::WRITER_REVOKED), whose name it has, and [`DUPLICATE`](Self::DUPLICATE), which the
-    /// application is told. Such an entry is no conflict.
+    /// application is told. Such an entry is no conflict. From [request version](Application::get_request_version) 2 on, it is
+    /// `DUPLICATE` instead.
     pub const REVOKED_DUPLICATE: Self = Self::from_parts(10, Self::WRITER_REVOKED.name);
     /// The greatest `number` of an application's reason.
     pub const MAX_NUMBER: u8 = u8::MAX - FIRST_APPLICATION_CODE;
@@ -40,6 +41,20 @@ impl Reason {
     /// The reason's name in the API.
     pub const fn name(self) -> &'static str {
         self.name
+    }
+
+    /// The reason for an operation whose writer has lost its role.
+    #[cold]
+    pub(crate) fn from_revocation(
+        application: &dyn Application,
+        rules_version: u32,
+        is_duplicate: bool,
+    ) -> Self {
+        match (is_duplicate, application.get_request_version(rules_version)) {
+            (false, _) => Self::WRITER_REVOKED,
+            (true, ..=1) => Self::REVOKED_DUPLICATE,
+            (true, _) => Self::DUPLICATE,
+        }
     }
 
     const fn from_parts(code: u8, name: &'static str) -> Self {

@@ -151,9 +151,11 @@ impl<'a> Replay<'a> {
         let mut transaction = self.begin_transaction(context, operation);
         transaction.is_rejected_by_writer = !writer_applied;
         let outcome = if context.writer.is_revoked {
-            Outcome::Rejected(
-                duplicate.map_or(Reason::WRITER_REVOKED, |_| Reason::REVOKED_DUPLICATE),
-            )
+            Outcome::Rejected(Reason::from_revocation(
+                self.application,
+                context.rules_version(),
+                duplicate.is_some(),
+            ))
         } else if let Some(reason) = self.rejections.get(&context.id).copied().or(rejection) {
             Outcome::Rejected(reason)
         } else {

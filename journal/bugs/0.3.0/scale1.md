@@ -1,7 +1,9 @@
-# scale1: a `duplicate` receipt becomes `writer_revoked` (open; not attempted)
+# scale1: a `duplicate` receipt becomes `writer_revoked`
 
 A model tester found it in [the large record](large-record.md).
 
-- **How it shows.** A wiped tablet answers a retry with `duplicate`, and is demoted. The receipt then says `writer_revoked`, although the first attempt counts. A client that enters the write again counts it twice.
-- **Cause.** `kumo-view/src/outcome.rs` gives `REVOKED_DUPLICATE` that name. The outcome has its own code, so a fix needs no new rules.
-- **Test.** `fault_tests/scale/duplicate_becomes_writer_revoked.py`. After a fix, remove `REVOKED_DUPLICATE` from the promise check, and let its model expect `duplicate` first.
+- **How it showed.** A wiped tablet answers a retry with `duplicate`, and is demoted. The receipt then says `writer_revoked`, although the first attempt counts. A client that enters the write again counts it twice.
+- **Cause.** `kumo-view/src/outcome.rs` gives `REVOKED_DUPLICATE` that name.
+- **Fix.** Under request version 2, which rules 6 select, the outcome is `duplicate`. Release 0.3.0 has confirmed the old code under the old name, so earlier rules keep both.
+- **Cost.** None.
+- **Tests.** `the_retry_of_a_removed_writer_is_a_duplicate_from_request_version_2_on`, which failed first, and `fault_tests/scale/duplicate_becomes_writer_revoked.py`.

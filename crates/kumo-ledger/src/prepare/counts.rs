@@ -40,12 +40,11 @@ impl Preparer<'_> {
             // A reconcile compares a date with this clock, if a count merges later.
             let is_compared = row.was_counted() || options.occurred_at.is_some();
             observed.has_unconfirmed_clock |= self.view.has_unconfirmed_clock && is_compared;
+            let is_protected_claim = |this: &mut Self| {
+                delta < 0 && !options.is_completed && this.executor.is_escrow_owner(key).is_some()
+            };
             // See `Operation::is_prompt_claim`.
-            if delta < 0
-                && delta == row.last_count.variance()
-                && !options.is_completed
-                && self.executor.is_escrow_owner(key).is_some()
-            {
+            if delta == row.last_count.variance() && is_protected_claim(self) {
                 observed.counter = Some(0);
             }
             if options.precedes_count(key.site) {
@@ -57,7 +56,8 @@ impl Preparer<'_> {
                 && delta != 0
             {
                 observed.recount_causes |= Observed::LOST_ATTEMPT_MARK;
-                if self.may_include_lost_attempt(&row, delta, max_time) {
+                let is_prompt = is_protected_claim(self);
+                if self.may_include_lost_attempt(&row, delta, max_time, is_prompt) {
                     observed.recount_causes |= RecountCauses::UNCERTAIN_TIME;
                 }
             }
@@ -116,15 +116,26 @@ impl Preparer<'_> {
     }
 
     /// Whether a count of `row` may include a change of `delta` that was first recorded at or before `max_time`.
-    fn may_include_lost_attempt(&self, row: &StockRow, delta: i64, max_time: u64) -> bool {
+    /// With `is_prompt`, the change is a claim of protected stock.
+    fn may_include_lost_attempt(
+        &self,
+        row: &StockRow,
+        delta: i64,
+        max_time: u64,
+        is_prompt: bool,
+    ) -> bool {
         let variance = row.last_count.variance();
-        // The recount of a flagged row must end the flags if it finds no variance.
-        if row.counted_at() > Some(max_time) && row.last_count.has_doubtful_history() {
-            // It includes a larger outflow only together with an inflow, which then sets the flag.
-            return variance != 0 && (delta > 0 || variance <= delta);
-        }
         // The row stores no variance of the counts before the last.
-        row.count_since(row.counts, self.executor.period - 1) > 1
+        let has_earlier_count = row.count_since(row.counts, self.executor.period - 1) > 1;
+        if row.counted_at() > Some(max_time) && row.last_count.has_doubtful_history() {
+            return match has_earlier_count {
+                // A flag stops a protected row, so a recount must end the flags of claims. Their goods leave only after a response.
+                true => variance != 0 || !is_prompt,
+                // The count includes a larger outflow only together with an inflow, which then sets the flag.
+                false => variance != 0 && (delta > 0 || variance <= delta),
+            };
+        }
+        has_earlier_count
             || (row.last_count.get_included_changes())
                 .is_some_and(|[min, max]| (min..=max).contains(&delta))
     }

@@ -294,20 +294,55 @@ fn a_retry_of_a_lost_attempt_flags_a_row_whose_count_may_include_it() {
     }
 }
 
-#[test]
-fn a_recount_without_a_variance_ends_the_flags_of_possible_retries() {
+/// Counts each of `quantities` an hour apart, and returns the row's state after an issue of 10 that follows each.
+fn issue_after_counts(view: &mut View, quantities: &[u64]) -> Vec<(i64, RecountCauses)> {
+    let issue_after_count = |&counted| {
+        view.timestamp_ms += 3_600_000;
+        view.write("admin", build_count(counted));
+        view.timestamp_ms += 3_600_000;
+        view.confirm_entries();
+        view.write("admin", build_issue(10));
+        view.get_state("north")
+    };
+    quantities.iter().map(issue_after_count).collect()
+}
+
+/// Like [`count_before_retry`] with a count of 70, if the item is protected and a retry of 10 has flagged the row.
+fn flag_protected_row() -> View {
     let mut view = count_before_retry(&[70]);
-    view.write("ana", build_issue(10));
-    for (counted, expected) in [
-        (60, (50, RecountCauses::empty())),
-        (20, (10, RecountCauses::UNCERTAIN_TIME)),
-    ] {
-        view.timestamp_ms += 3_600_000;
-        view.write("ana", build_count(counted));
-        view.timestamp_ms += 3_600_000;
-        view.write("ana", build_issue(10));
-        assert_eq!(view.get_state("north"), expected);
-    }
+    view.write(
+        "admin",
+        json!({"type": "item.set", "item": "rice", "protected": true}),
+    );
+    view.confirm_entries();
+    view.write("admin", build_issue(10));
+    assert_eq!(view.get_state("north"), (60, RecountCauses::UNCERTAIN_TIME));
+    view
+}
+
+#[test]
+fn a_recount_without_a_variance_ends_the_flags_of_protected_claims() {
+    assert_eq!(
+        issue_after_counts(&mut flag_protected_row(), &[70, 60, 20]),
+        [
+            (60, RecountCauses::UNCERTAIN_TIME),
+            (50, RecountCauses::empty()),
+            (10, RecountCauses::UNCERTAIN_TIME)
+        ]
+    );
+}
+
+#[test]
+fn a_first_count_without_a_variance_ends_the_flags_of_possible_retries() {
+    let mut view = count_before_retry(&[]);
+    view.write(
+        "ana",
+        build_stock("issue", json!({"quantity": 10, "requests_recount": true})),
+    );
+    assert_eq!(
+        issue_after_counts(&mut view, &[90]),
+        [(80, RecountCauses::empty())]
+    );
 }
 
 /// Like [`count_before_retry`], if the node accepted writes again before the last count.
@@ -335,16 +370,23 @@ fn retries_that_cancel_in_a_variance_flag_their_row() {
 }
 
 #[test]
-#[should_panic(expected = "the second retry has no flag")]
-fn known_issue_a_retry_after_the_recount_of_a_flagged_row_counts_twice() {
-    let mut view = count_before_retry(&[70]);
-    view.write("ana", build_issue(10));
-    view.timestamp_ms += 3_600_000;
-    view.write("ana", build_count(70));
-    view.timestamp_ms += 3_600_000;
-    view.write("ana", build_issue(20));
-    let (_, causes) = view.get_state("north");
-    assert!(!causes.is_empty(), "the second retry has no flag");
+fn a_retry_after_the_recount_of_a_flagged_row_flags_it_again() {
+    // The first write is a retry if the recount finds 70, and a new write if it finds 60.
+    for counted in [70, 60] {
+        let mut view = count_before_retry(&[70]);
+        view.write("ana", build_issue(10));
+        assert_eq!(
+            issue_after_counts(&mut view, &[counted]),
+            [(counted as i64 - 10, RecountCauses::UNCERTAIN_TIME)]
+        );
+    }
+}
+
+#[test]
+#[should_panic(expected = "the retry has no flag")]
+fn known_issue_a_retried_claim_whose_goods_have_left_counts_twice_after_a_recount() {
+    let (_, causes) = issue_after_counts(&mut flag_protected_row(), &[60])[0];
+    assert!(!causes.is_empty(), "the retry has no flag");
 }
 
 #[test]

@@ -193,9 +193,9 @@ impl Executor {
             ..*context
         };
         let duplicate = (attempt == Some(Attempt::Duplicate)).then_some(Reason::DUPLICATE);
-        let revoked_reason =
-            duplicate.map_or(Reason::WRITER_REVOKED, |_| Reason::REVOKED_DUPLICATE);
-        let outcome = match (is_revoked.then_some(revoked_reason))
+        let get_revoked_reason =
+            || Reason::from_revocation(application, context.rules_version(), duplicate.is_some());
+        let outcome = match (is_revoked.then(get_revoked_reason))
             .or(rejection)
             .or(attempt.and_then(|attempt| attempt.find_rejection(application, bytes, context)))
         {

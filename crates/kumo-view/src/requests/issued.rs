@@ -1,4 +1,6 @@
 //! Keys that a node issued. The view keeps their used sequence numbers until the end of the next period.
+//!
+//! From request version 2 on, a block that another log has written never expires, since the series' own log may merge at any later time.
 
 use kumo_chain::Periods;
 use kumo_log::{PublicKey, codec::write_varint};
@@ -13,6 +15,8 @@ use crate::{
 const SUPERSEDED_OFFSET: u64 = BLOCK_LENGTH;
 /// It has the offset plus this if a late use of that key has counted an operation other than the first.
 const CONTINUED_OFFSET: u64 = 2 * BLOCK_LENGTH;
+/// The period of a block that never expires.
+const PERMANENT_PERIOD: u64 = u32::MAX as u64;
 
 #[derive(Clone, Copy)]
 pub(super) struct IssuedRequest {
@@ -76,7 +80,6 @@ impl IssuedRequest {
     pub fn classify_superseding_attempt(
         &self,
         context: &Context<'_>,
-        request_version: u32,
         rows: &mut impl Transaction,
     ) -> Attempt {
         let (_, slot) = self.resolve_first_operation(&context.writer.key, rows);
@@ -86,7 +89,7 @@ impl IssuedRequest {
         } else if self.is_in_block(block) || self.has_offset(block, CONTINUED_OFFSET) {
             Attempt::Conflicting
         } else {
-            self.classify_attempt(context, request_version, rows, slot)
+            self.classify_attempt(context, rows, slot)
         }
     }
 
@@ -95,28 +98,12 @@ impl IssuedRequest {
     pub fn record_superseding_use(
         &self,
         context: &Context<'_>,
-        request_version: u32,
         rows: &mut impl Transaction,
         value: &mut Vec<u8>,
     ) {
-        if self.classify_superseding_attempt(context, request_version, rows) != Attempt::Conflicting
-        {
+        if self.classify_superseding_attempt(context, rows) != Attempt::Conflicting {
             let (_, slot) = self.resolve_first_operation(&context.writer.key, rows);
-            self.insert_offset(context, rows, (slot, SUPERSEDED_OFFSET), value);
-        }
-    }
-
-    /// The row with the last period of a late use of this series, or under request version 1 of any.
-    fn resolve_late_use(
-        &self,
-        context: &Context<'_>,
-        request_version: u32,
-        rows: &mut impl Transaction,
-    ) -> Slot {
-        let key = encode_member_key(LATE_USE_PREFIX, &context.writer.key);
-        match request_version {
-            ..=1 => rows.resolve_key(&key),
-            _ => rows.resolve_key(&[&key[..], &self.series.to_le_bytes()].concat()),
+            self.insert_offset(PERMANENT_PERIOD, rows, (slot, SUPERSEDED_OFFSET), value);
         }
     }
 
@@ -124,7 +111,6 @@ impl IssuedRequest {
     pub fn classify_attempt(
         &self,
         context: &Context<'_>,
-        request_version: u32,
         rows: &mut impl Transaction,
         slot: Slot,
     ) -> Attempt {
@@ -145,11 +131,8 @@ impl IssuedRequest {
             return Attempt::First;
         }
         // A log uses each of its numbers once, so only a late use can precede an old backlog's.
-        let late_periods = (1..=request_version).filter_map(|version| {
-            let slot = self.resolve_late_use(context, version, rows);
-            rows.get(slot).map(|mut value| read_integer(&mut value))
-        });
-        let late_period = late_periods.max();
+        let slot = resolve_late_use(context, rows);
+        let late_period = rows.get(slot).map(|mut value| read_integer(&mut value));
         match self.issue_count.is_some() || late_period >= Some(first_period) {
             true => Attempt::Undecidable,
             false => Attempt::First,
@@ -165,33 +148,44 @@ impl IssuedRequest {
         slot: Slot,
         value: &mut Vec<u8>,
     ) {
-        if self.issue_count.is_some() {
-            write_varint(value, context.writer.periods.index());
-            let slot = self.resolve_late_use(context, request_version, rows);
+        let mut period = context.writer.periods.index();
+        if self.issue_count.is_some() && request_version > 1 {
+            period = PERMANENT_PERIOD;
+        } else if self.issue_count.is_some() {
+            write_varint(value, period);
+            let slot = resolve_late_use(context, rows);
             rows.put(slot, value);
         }
         if self.index > 0 {
             let (first, slot) = self.resolve_first_operation(&context.writer.key, rows);
-            first.insert_offset(context, rows, (slot, CONTINUED_OFFSET), value);
+            first.insert_offset(period, rows, (slot, CONTINUED_OFFSET), value);
         }
-        self.insert_offset(context, rows, (slot, 0), value);
+        self.insert_offset(period, rows, (slot, 0), value);
     }
 
     #[inline]
     fn insert_offset(
         &self,
-        context: &Context<'_>,
+        period: u64,
         rows: &mut impl Transaction,
         (slot, offset): (Slot, u64),
         value: &mut Vec<u8>,
     ) {
         value.clear();
-        write_varint(value, context.writer.periods.index());
         let mut block = rows.get(slot).unwrap_or_default();
-        read_integer(&mut block);
+        let period = match read_integer(&mut block) {
+            PERMANENT_PERIOD => PERMANENT_PERIOD,
+            _ => period,
+        };
+        write_varint(value, period);
         ranges::insert_value(block, self.sequence % BLOCK_LENGTH + offset, value);
         rows.put(slot, value);
     }
+}
+
+/// The row with the last period of any late use by the writer's member under request version 1.
+fn resolve_late_use(context: &Context<'_>, rows: &mut impl Transaction) -> Slot {
+    rows.resolve_key(&encode_member_key(LATE_USE_PREFIX, &context.writer.key))
 }
 
 /// Whether a row of sequence numbers with `value` was last written before the previous period.

@@ -163,6 +163,10 @@ impl Application for Accounts {
         2
     }
 
+    fn get_request_version(&self, rules_version: u32) -> u32 {
+        rules_version
+    }
+
     fn reasons(&self) -> &'static [Reason] {
         &[INSUFFICIENT, NOT_FOUND, NOT_ADMIN, OUTDATED, POSSIBLE_RETRY]
     }

@@ -1,13 +1,16 @@
 //! Retries of keyed operations, in an application that knows nothing of requests.
 
+use kumo_chain::Change;
 use kumo_log::{LogWriter, Request};
-use kumo_view::{Outcome, REQUEST_WINDOW_LENGTH, Reason, ViewConfig, ViewKind};
+use kumo_view::{
+    Outcome, REQUEST_WINDOW_LENGTH, Reason, SupersededKey, ViewConfig, ViewKind, WideTag,
+};
 
 use crate::{
     application::{ADD, INSUFFICIENT, POSSIBLE_RETRY, REQUIRE_FIRST, TAKE},
     check::{check_converged, read_all_rows},
     periods::start_period,
-    world::{LOCAL_MEMBER, World, create_keypair},
+    world::{LOCAL_MEMBER, NEAR, World, create_keypair},
 };
 
 const DUPLICATE: Outcome = Outcome::Rejected(Reason::DUPLICATE);
@@ -129,6 +132,109 @@ fn a_first_attempt_that_follows_its_collected_retry_is_undecidable() {
     let id = world.sign_entries(2, 0, 0, &[], &[payload]).get_id(0);
     check_converged(&mut world);
     assert_eq!(world.get_outcome(id), UNDECIDABLE);
+}
+
+/// A database with short periods, whose rules have `request_version`.
+fn create_world(request_version: u32) -> World {
+    let mut world = World::with_period_length(ViewConfig::default(), 4);
+    if request_version > 1 {
+        world.append_changes(NEAR, &[Change::SetRulesVersion(request_version)]);
+        world.confirm_everything();
+    }
+    world
+}
+
+/// Appends `request` to the log of `writer`, as member 2 wrote it at `checkpoint_count`. Returns its outcome.
+fn merge_backlog(
+    world: &mut World,
+    (writer, checkpoint_count): (&mut LogWriter, u64),
+    request: Request,
+) -> Outcome {
+    let payload = kumo_log::Payload::Operation {
+        bytes: &[REQUIRE_FIRST],
+        writer_applied: true,
+        request: Some(request),
+    };
+    std::mem::swap(&mut world.writers[2], writer);
+    let id = (world.sign_entries(2, 0, checkpoint_count, &[], &[payload])).get_id(0);
+    std::mem::swap(&mut world.writers[2], writer);
+    check_converged(world);
+    world.get_outcome(id)
+}
+
+#[test]
+fn request_version_2_recognizes_a_first_attempt_at_any_time_after_its_retry() {
+    let mut world = create_world(2);
+    let (retry, checkpoint_count) = (build_retry(&world, 2, 1), world.chain().checkpoint_count());
+    let mut first_writer = restart_writer(&mut world, 2, 1);
+    apply_request(&mut world, 2, retry, &[REQUIRE_FIRST]);
+    for (sequence, expected) in [(0, Outcome::Applied), (1, DUPLICATE)] {
+        start_period(&mut world);
+        start_period(&mut world);
+        let log = (&mut first_writer, checkpoint_count);
+        assert_eq!(
+            merge_backlog(&mut world, log, Request::Issued { sequence }),
+            expected
+        );
+    }
+}
+
+#[test]
+fn a_superseded_write_is_rejected_at_any_time() {
+    let mut world = create_world(2);
+    let checkpoint_count = world.chain().checkpoint_count();
+    let mut first_writer = restart_writer(&mut world, 2, 1);
+    let key = SupersededKey::new(first_writer.head().log.to_series(), 0);
+    let wide = WideTag {
+        tag: 1,
+        key_hash: std::array::from_fn(|index| key.to_key_hash().to_le_bytes()[index]),
+    };
+    let request = wide.to_request(key.encode_index(0), 0, false);
+    assert!(apply_request(&mut world, 2, request, &[REQUIRE_FIRST]).is_applied());
+    start_period(&mut world);
+    start_period(&mut world);
+    let log = (&mut first_writer, checkpoint_count);
+    assert_eq!(
+        merge_backlog(&mut world, log, Request::Issued { sequence: 0 }),
+        Outcome::Rejected(Reason::RETRY_UNDECIDABLE)
+    );
+}
+
+#[test]
+#[should_panic(expected = "the late retry is not recognized")]
+fn known_issue_a_retry_that_merges_two_periods_after_its_first_attempt_is_no_duplicate() {
+    let mut world = create_world(2);
+    let (retry, checkpoint_count) = (build_retry(&world, 2, 0), world.chain().checkpoint_count());
+    let first = Request::Issued { sequence: 0 };
+    apply_request(&mut world, 2, first, &[REQUIRE_FIRST]);
+    restart_writer(&mut world, 2, 1);
+    let mut retry_writer = restart_writer(&mut world, 2, 2);
+    start_period(&mut world);
+    start_period(&mut world);
+    let outcome = merge_backlog(&mut world, (&mut retry_writer, checkpoint_count), retry);
+    assert_eq!(outcome, DUPLICATE, "the late retry is not recognized");
+}
+
+#[test]
+fn the_retry_of_a_removed_writer_is_a_duplicate_from_request_version_2_on() {
+    for (request_version, expected) in [(1, "writer_revoked"), (2, "duplicate")] {
+        let mut world = create_world(request_version);
+        let retry = build_retry(&world, 2, 0);
+        let first = Request::Issued { sequence: 0 };
+        apply_request(&mut world, 2, first, &[REQUIRE_FIRST]);
+        world.append_changes(NEAR, &[Change::Remove("member-2".into())]);
+        world.requests.extend([retry, Request::Duplicate]);
+        let id = world.append_operations(2, 5, &[[REQUIRE_FIRST]; 2]);
+        world.confirm_entries(NEAR, 1);
+        world.run_until_published();
+        for index in id.index..id.index + 2 {
+            let reason = world
+                .get_outcome(kumo_log::EntryId { index, ..id })
+                .reason();
+            assert_eq!(reason.map(Reason::name), Some(expected));
+        }
+        check_converged(&mut world);
+    }
 }
 
 #[test]
