@@ -147,6 +147,26 @@ fn seeds_that_once_failed_in_other_modes_keep_every_promise() {
 }
 
 #[test]
+fn seeds_that_once_failed_in_combined_modes_keep_every_promise() {
+    for (seed, is_aged, has_late_retries) in [
+        (1_000_830_022_597, false, true),
+        (1_830_013_996, true, true),
+        (1_000_830_015_185, true, false),
+        (830_018_838, true, false),
+    ] {
+        let options = kumo_sim::RunOptions {
+            has_custom_application: !is_aged,
+            has_short_periods: is_aged,
+            has_late_retries,
+            is_aged,
+            ..Default::default()
+        };
+        let violation = kumo_sim::run_seed_with_options(seed, options).err();
+        assert_eq!(violation, None, "seed {seed}");
+    }
+}
+
+#[test]
 fn the_first_fixed_seeds_keep_every_promise() {
     check_seeds(0..SEEDS_PER_TEST);
 }

@@ -44,9 +44,9 @@ with the two changes below. Twelve failed. "Before" is the same seed on f08ab6ee
 
 | Seed | Cause | Before | Change |
 | --- | --- | --- | --- |
-| 1000830022597, `--custom-application --late-retries` | **Open.** No bundle was truncated. A hub that had lost data took a linked non-member with as many checkpoints for an importer (d84430d1), and all hubs stayed `recovering`. | Passes | None. |
-| 1830013996, `--periods --late-retries --aged`; 1000830015185, `--periods --aged` | **Open.** A relay refuses the runs of an unknown retired log, and its requests back off to 30 s. The hub's answer does not reset that delay. The writer's status names no cause meanwhile. Inferred from the traces of requests. | Fails; passes | None. |
+| 1000830022597, `--custom-application --late-retries` | No bundle was truncated. A hub that had lost data took a linked non-member with as many checkpoints for an importer (d84430d1), and all hubs stayed `recovering`. | Passes | The third fix of [storage6](storage6.md). |
+| 1830013996, `--periods --late-retries --aged`; 1000830015185, `--periods --aged` | A relay refuses the runs of an unknown retired log, and its requests back off to 30 s. The hub's answer does not reset that delay. The writer's status names no cause meanwhile. Inferred from the traces of requests. | Fails; passes | A lookup or a scan that makes logs known resets the delay. `a_relay_requests_a_refused_entry_as_soon_as_a_hub_has_looked_up_its_log` failed first. |
 | 2000830002014, `--no-plan --late-retries`; 2000830002966, `--periods --aged`; 2000830021654, `--periods` | By their logs, [K24](K24.md). | Pass; the last was not run | None. |
 | 1830011874, `--aged` | The operator's: hubs waited for a device's truncated bundle, and it ignored their advice. | Fails | It runs `acknowledge-loss` on the hub. |
 | 1830016933, 1000830016228, 2000830017556, 1000830019368 | The simulator's: it reads an archive on a disk that has crashed, outside the node's events. The first fix of [K47](K47.md) had dropped a read that cached the block. | Not run | That read is back. |
-| 830018838, `--periods --aged` | **Open** in the simulator: the same, while it reads a status. It also fails on af6ee924. | Not run | None. |
+| 830018838, `--periods --aged` | The simulator's: the same, while it reads a status. It also fails on af6ee924. | Not run | Such a node has no status. |

@@ -6,7 +6,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use kumo_log::PublicKey;
 use kumo_sync::{
-    replication::{Access, Peers},
+    replication::{Access, Peers, Topic, TopicMessage},
     topology::LinkId,
 };
 use serde::{Deserialize, Serialize};
@@ -30,12 +30,21 @@ impl RpcRequest for ImportNotice {
     type Response = ();
 }
 
+/// A non-member can send no request, so its notice is a message of the link.
+impl TopicMessage for ImportNotice {
+    const TOPIC: Topic = Topic::IMPORT_NOTICE;
+}
+
 #[derive(Default)]
 pub(crate) struct ImportNotices {
     /// The links whose peers know that this node's import is unfinished.
     notified_links: BTreeSet<LinkId>,
     /// The links whose peers have an unfinished import.
     importing_links: BTreeSet<LinkId>,
+    /// The links whose peers know that this non-member has no unfinished import.
+    released_links: BTreeSet<LinkId>,
+    /// The links of the non-members that have reported that.
+    finished_links: BTreeSet<LinkId>,
     send_at: Duration,
     ignores_devices: bool,
 }
@@ -63,7 +72,7 @@ impl ImportNotices {
         let importing_device =
             importing_keys().find(|key| awaits_devices && !storage.is_confirmer(key));
         let importing_device = importing_device.or_else(|| {
-            (awaits_devices.then(|| find_unenrolled_importer(storage, peers))).flatten()
+            (awaits_devices.then(|| self.find_unenrolled_importer(storage, peers))).flatten()
         });
         readiness.importing_hub =
             importing_device.or(importing_keys().find(|key| storage.is_confirmer(key)));
@@ -79,6 +88,16 @@ impl ImportNotices {
                     && peers.local_status().quorum_distance.is_none()
             }
         };
+        if storage.checkpoint_count() > 0
+            && peers.local_status().quorum_distance.is_none()
+            && storage
+                .chain()
+                .membership()
+                .get_member(&env.key())
+                .is_none()
+        {
+            self.send_link_notices(peers, is_unfinished);
+        }
         if !is_unfinished && self.notified_links.is_empty() {
             return;
         }
@@ -114,19 +133,38 @@ impl ImportNotices {
     pub fn remove_link(&mut self, link: LinkId) {
         self.notified_links.remove(&link);
         self.importing_links.remove(&link);
+        self.released_links.remove(&link);
+        self.finished_links.remove(&link);
     }
-}
 
-/// Returns a non-member that has as many checkpoints as this node, unless that has a quorum. It has them from a bundle,
-/// whose rest may enrol it, and cannot send a notice.
-fn find_unenrolled_importer(storage: &ChainStorage, peers: &Peers) -> Option<PublicKey> {
-    let checkpoint_count = storage.checkpoint_count();
-    if checkpoint_count == 0 || peers.local_status().quorum_distance.is_some() {
-        return None;
+    pub fn handle_link_notice(&mut self, link: LinkId, ImportNotice(is_unfinished): ImportNotice) {
+        set_contained(&mut self.finished_links, link, !is_unfinished);
     }
-    (peers.iter().map(|(_, peer)| peer))
-        .find(|peer| peer.access == Access::Unknown && peer.checkpoint_count() == checkpoint_count)
-        .map(|peer| peer.key)
+
+    /// Sends this non-member's state to each member that assumes the other one.
+    fn send_link_notices(&mut self, peers: &mut Peers, is_unfinished: bool) {
+        let members = (peers.iter()).filter(|(_, peer)| peer.access == Access::Member);
+        for link in Vec::from_iter(members.map(|(link, _)| link)) {
+            if set_contained(&mut self.released_links, link, !is_unfinished) {
+                peers.send(link, &ImportNotice(is_unfinished).to_message());
+            }
+        }
+    }
+
+    /// Returns a non-member that has as many checkpoints as this node, unless that has a quorum. It has them from a
+    /// bundle, whose rest may enrol it. Its import counts as unfinished until it reports otherwise.
+    fn find_unenrolled_importer(&self, storage: &ChainStorage, peers: &Peers) -> Option<PublicKey> {
+        let checkpoint_count = storage.checkpoint_count();
+        if checkpoint_count == 0 || peers.local_status().quorum_distance.is_some() {
+            return None;
+        }
+        let (_, peer) = peers.iter().find(|(link, peer)| {
+            peer.access == Access::Unknown
+                && peer.checkpoint_count() == checkpoint_count
+                && !self.finished_links.contains(link)
+        })?;
+        Some(peer.key)
+    }
 }
 
 /// Fails if this confirmer or a linked one has only part of a bundle.
@@ -149,10 +187,14 @@ fn apply_notice(
     key: &PublicKey,
     &ImportNotice(is_unfinished): &ImportNotice,
 ) -> Option<()> {
-    let link = peers.find_link(key)?;
-    match is_unfinished {
+    set_contained(links, peers.find_link(key)?, is_unfinished);
+    Some(())
+}
+
+/// Returns whether `links` has changed.
+fn set_contained(links: &mut BTreeSet<LinkId>, link: LinkId, is_contained: bool) -> bool {
+    match is_contained {
         true => links.insert(link),
         false => links.remove(&link),
-    };
-    Some(())
+    }
 }

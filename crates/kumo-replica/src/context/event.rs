@@ -24,6 +24,8 @@ pub(crate) enum Event {
     EntriesChanged,
     /// Storage maintenance moved entries out of memory.
     EntriesSpilled,
+    /// The chain knows further retired logs, so storage accepts their entries.
+    LogsLearned,
     /// Storage accepted a peer's entries.
     BatchStored,
     /// Storage refused a peer's entries.

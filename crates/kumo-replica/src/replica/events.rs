@@ -49,6 +49,7 @@ impl Replica {
             }
             // The view's snapshot of the graph would keep spilled entries in memory.
             Event::EntriesSpilled => self.writer.invalidate_view_target(),
+            Event::LogsLearned => self.replicator.reset_retry_delays(context.env.now()),
             Event::BatchStored => self.confirmation.handle_stored_batch(),
             Event::BatchRefused => self.confirmation.handle_refused_batch(),
             Event::CommitAttempted => self

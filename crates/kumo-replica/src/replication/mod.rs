@@ -145,6 +145,10 @@ impl Replicator {
         self.exchange.recheck_offers();
     }
 
+    pub fn reset_retry_delays(&mut self, now: Duration) {
+        self.exchange.reset_retry_delays(now);
+    }
+
     /// See [`Input::BulkQueued`](crate::Input::BulkQueued).
     pub fn record_queued(
         &mut self,

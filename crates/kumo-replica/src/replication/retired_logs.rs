@@ -381,6 +381,7 @@ impl RetiredLogs {
                 {
                     tracing::warn!("cannot store the states of retired logs: {error}");
                 }
+                env.emit_event(Event::LogsLearned);
                 env.emit_event(Event::ChainChanged);
             }
             RetiredLogsJobOutput::Reply(responder, states) => {
@@ -481,6 +482,7 @@ fn store_logs(
     }
     if !states.is_empty() {
         storage.learn_logs(|chain| chain.add_known_logs(count, &states))?;
+        env.emit_event(Event::LogsLearned);
         env.emit_event(Event::ChainChanged);
     }
     storage

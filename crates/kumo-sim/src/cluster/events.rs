@@ -1,5 +1,6 @@
 //! The event loop: it gives each replica its inputs and carries out its outputs.
 
+use std::any::Any;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -114,11 +115,16 @@ impl Cluster {
             Ok(result) => return result,
             Err(payload) => payload,
         };
+        self.resume_unexplained_panic(node, payload);
+        self.finish_step(node, Step::Busy)
+    }
+
+    /// Continues the panic with `payload`, unless a read of the crashed disk of `node` has caused it.
+    pub(super) fn resume_unexplained_panic(&self, node: NodeId, payload: Box<dyn Any + Send>) {
         let message = payload.downcast_ref::<String>().map_or("", String::as_str);
         if !(self.nodes[node].disk.has_crashed() && message.contains(CRASH_ERROR)) {
             resume_unwind(payload);
         }
-        self.finish_step(node, Step::Busy)
     }
 
     fn dispatch_event(&mut self, node: NodeId, event: ProcessEvent) -> Result<(), Violation> {

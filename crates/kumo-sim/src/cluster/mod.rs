@@ -17,6 +17,7 @@ mod stalls;
 mod topology;
 
 use std::collections::BTreeMap;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -192,7 +193,10 @@ impl Cluster {
 
     /// The status of `node`, if it runs.
     pub fn get_status(&self, node: NodeId) -> Option<Status> {
-        Some(self.nodes[node].process.as_ref()?.replica.get_status())
+        let replica = &self.nodes[node].process.as_ref()?.replica;
+        catch_unwind(AssertUnwindSafe(|| replica.get_status()))
+            .map_err(|payload| self.resume_unexplained_panic(node, payload))
+            .ok()
     }
 
     /// The view of `node`, if it runs and serves reads.

@@ -85,6 +85,8 @@ pub(crate) struct Process {
     pub is_readable: bool,
     /// Whether the process was given a bundle.
     pub has_imported: bool,
+    /// Whether an import was truncated or refused, and no whole bundle has replaced it.
+    pub has_failed_import: bool,
     /// The node's key, if the process started with own writes that wait for lost data.
     pub staged_writer: Option<PublicKey>,
     pub started_without_genesis: bool,
@@ -235,6 +237,7 @@ impl Node {
             started_at: now,
             is_readable: false,
             has_imported: false,
+            has_failed_import: false,
             members: None,
             router: None,
             bulk_inbox: BulkInbox::default(),

@@ -154,7 +154,9 @@ impl Cluster {
         interval: Duration,
     ) -> Result<Result<(), RequestError>, Violation> {
         tracing::info!(now = ?self.now, "node {node} imports {record_count} of {} records", records.len());
-        self.get_process(node).has_imported = true;
+        let process = self.get_process(node);
+        process.has_imported = true;
+        let had_failed_import = std::mem::replace(&mut process.has_failed_import, true);
         let mut checkpoint_count = 0;
         for (index, record) in records[..record_count].iter().enumerate() {
             match self.run_command(node, Request::ImportRecord(record.clone()))? {
@@ -173,9 +175,16 @@ impl Cluster {
         if checkpoint_count == 0 || record_count < records.len() {
             return Ok(Ok(()));
         }
-        Ok(self
-            .run_command(node, Request::FinishImport { checkpoint_count })?
-            .map(drop))
+        let reply = self.run_command(node, Request::FinishImport { checkpoint_count })?;
+        // On a non-member, a shorter bundle replaces no failed import.
+        let may_be_unfinished = had_failed_import
+            && self.get_status(node).is_some_and(|status| {
+                status.name.is_none() && status.checkpoint_count > checkpoint_count
+            });
+        if let (Ok(_), Some(process)) = (&reply, &mut self.nodes[node].process) {
+            process.has_failed_import = may_be_unfinished;
+        }
+        Ok(reply.map(drop))
     }
 
     /// Returns the records of a bundle of the running `node`, or none if the export fails.
@@ -242,9 +251,10 @@ impl Cluster {
     pub(super) fn ignore_importing_devices(&mut self) -> Result<(), Violation> {
         for device in self.config.hub_count..self.nodes.len() {
             let process = self.nodes[device].process.as_ref();
-            let name = (process.filter(|process| process.has_imported))
-                .and_then(|_| self.get_status(device)?.name);
-            let Some(name) = name else { continue };
+            let status = (process.filter(|process| process.has_failed_import))
+                .and_then(|_| self.get_status(device));
+            let Some(status) = status else { continue };
+            let name = (status.name).unwrap_or_else(|| self.nodes[device].key.to_string());
             let prefix = format!("{name:?} has imported only part of a bundle");
             for hub in 0..self.config.hub_count {
                 let wait = self

@@ -212,3 +212,71 @@ fn a_device_shows_a_report_that_arrived_before_its_checkpoints() -> TestResult {
         wait.is_some_and(|text| text.contains("unreachable: node-0"))
     })
 }
+
+const NON_MEMBER: NodeId = 3;
+
+/// Wipes all three hubs. Returns an older and a newer bundle of theirs.
+fn wipe_hubs_beside_non_member() -> Result<(Cluster, [Vec<bytes::Bytes>; 2]), Violation> {
+    let mut cluster = start_cluster_with(ClusterConfig {
+        spare_count: 1,
+        ..ClusterConfig::new(3, 0)
+    })?;
+    let mut bundles = [Vec::new(), Vec::new()];
+    for bundle in &mut bundles {
+        for _ in 0..3 {
+            confirm_write(&mut cluster, 0)?;
+        }
+        cluster.converge()?;
+        *bundle = cluster.export_bundle(0)?;
+    }
+    (0..3).for_each(|hub| cluster.wipe_disk(hub));
+    (0..3).try_for_each(|hub| cluster.start_node(hub))?;
+    Ok((cluster, bundles))
+}
+
+/// Imports the first `record_count` of `records` on the non-member. Returns whether a hub then waits for that import.
+fn import_on_non_member(
+    cluster: &mut Cluster,
+    records: &[bytes::Bytes],
+    record_count: usize,
+) -> Result<bool, Violation> {
+    let result = cluster.import_bundle(NON_MEMBER, records, record_count, Default::default())?;
+    assert_eq!(result, Ok(()));
+    run_seconds(cluster, 20)?;
+    let expected_count = get_status(cluster, NON_MEMBER).checkpoint_count;
+    let statuses = [0, 1, 2].map(|hub| get_status(cluster, hub));
+    assert!((statuses.iter()).all(|status| status.checkpoint_count == expected_count));
+    let mut causes = statuses
+        .into_iter()
+        .flat_map(|status| status.confirmation_wait);
+    Ok(causes.any(|cause| cause.contains("only part of a bundle")))
+}
+
+#[test]
+fn wiped_hubs_resume_from_the_whole_backup_of_a_non_member() -> TestResult {
+    let (mut cluster, [_, records]) = wipe_hubs_beside_non_member()?;
+    assert!(!import_on_non_member(
+        &mut cluster,
+        &records,
+        records.len()
+    )?);
+    (0..3).try_for_each(|hub| cluster.trust_disk(hub))?;
+    confirm_write(&mut cluster, 0)?;
+    finish_scenario(&mut cluster)
+}
+
+#[test]
+fn wiped_hubs_wait_for_the_rest_of_the_truncated_backup_of_a_non_member() -> TestResult {
+    let (mut cluster, [older, newer]) = wipe_hubs_beside_non_member()?;
+    let longer = [&newer[..], &[Default::default()]].concat();
+    for (records, record_count, is_wait_expected) in [
+        (&older, older.len(), false),
+        (&longer, newer.len(), true),
+        (&older, older.len(), true),
+        (&newer, newer.len(), false),
+    ] {
+        let is_waiting = import_on_non_member(&mut cluster, records, record_count)?;
+        assert_eq!(is_waiting, is_wait_expected, "{record_count} records");
+    }
+    Ok(())
+}

@@ -164,6 +164,36 @@ fn a_device_takes_the_entries_of_a_retired_log_only_after_asking_a_hub() -> Test
 }
 
 #[test]
+fn a_relay_requests_a_refused_entry_as_soon_as_a_hub_has_looked_up_its_log() -> TestResult {
+    // The three durations end in different phases of the relay's longest retry delay.
+    for offline_seconds in [70, 80, 90] {
+        let mut config = create_config(3);
+        config.network.lateral_probability = 1.0;
+        let cluster = &mut start_with_config(config)?;
+        cluster.isolate_nodes(&[LATE]);
+        let write = save_operations(cluster, LATE, &[PUT])?;
+        retire_logs(cluster)?;
+        wipe_node(cluster, RELAY)?;
+        cluster.heal_network();
+        cluster.isolate_nodes(&[LATE, RELAY]);
+        run_seconds(cluster, offline_seconds)?;
+        let log = get_log(cluster, write);
+        let is_known = |cluster: &Cluster| get_chain(cluster, RELAY).is_log_known(&log, 0);
+        assert!(!is_known(cluster));
+        cluster.heal_network();
+        (0..=BUSY).for_each(|node| cluster.block_direction(LATE, node));
+        cluster.run_until(TIMEOUT, is_known)?;
+        run_seconds(cluster, 3)?;
+        assert!(
+            cluster.is_confirmed(write),
+            "the relay delays the write after {offline_seconds} s offline"
+        );
+        finish_scenario(cluster)?;
+    }
+    Ok(())
+}
+
+#[test]
 #[should_panic(expected = "the offline device refuses the entry of an old log")]
 fn known_issue_a_device_without_a_hub_takes_no_entry_of_a_forgotten_generation() {
     let cluster = &mut start_with_short_generations().unwrap();

@@ -30,6 +30,8 @@ impl Topic {
     pub const MEMBERSHIP_PROOF: Self = Self(7);
     /// Members in contact and the progress of merges, for operators.
     pub const FLEET: Self = Self(8);
+    /// Whether a non-member's import of a bundle is unfinished.
+    pub const IMPORT_NOTICE: Self = Self(9);
 }
 
 /// The type of the messages of one [`Topic`].

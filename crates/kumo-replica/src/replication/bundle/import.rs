@@ -89,7 +89,9 @@ pub(crate) fn finish_import(
         readiness.finish_entry_import();
     } else if storage.has_chain() {
         // A device must work on any whole bundle, and has no vote with which to confirm over the rest of another.
-        if storage.is_confirmer(&env.key())
+        // That rest may enrol a non-member as a confirmer.
+        let is_member = (storage.chain().membership().get_member(&env.key())).is_some();
+        if (storage.is_confirmer(&env.key()) || !is_member)
             && !readiness.covers_partial_chain(bundle_checkpoint_count)
         {
             readiness.discard_stated_count();

@@ -131,6 +131,19 @@ impl EntryExchange {
         self.recheck_offers();
     }
 
+    /// Requests the refused entries again at `now`, since the cause of their refusal may have ended.
+    pub fn reset_retry_delays(&mut self, now: Duration) {
+        for session in self.sessions.values_mut() {
+            if session.wants.failure_count() > 0 {
+                session.wants.reset_failures();
+                session.request_at = session.request_at.min(now);
+                for due_at in session.missing.values_mut() {
+                    *due_at = now.min(*due_at);
+                }
+            }
+        }
+    }
+
     /// Records that a run which ends at `head` arrived on `link`, stored or not.
     pub fn record_received(&mut self, now: Duration, link: LinkId, head: Head, is_stored: bool) {
         let session = self.sessions.entry(link).or_default();
