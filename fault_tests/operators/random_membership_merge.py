@@ -75,8 +75,8 @@ def check_merge(root):
     for entry_id, entry in entries.items():
         if (receipt := get_receipt(hub, entry_id)).get("outcome") != entry[2]:
             violations.append(f"{entry} has the reason {receipt.get('reason', receipt)}")
-    for node in roles:
-        if roles[node] and (result := follow_chain(node.stop_process(), hub, check=False)).returncode:
+    for node, node_roles in roles.items():
+        if node_roles and (result := follow_chain(node.stop_process(), hub, check=False)).returncode:
             violations.append(f"{node.name}: {result.stderr}")
     return violations
 
