@@ -2,8 +2,8 @@
 
 Each history has its own two items. A hub and three tablets save the drafts that the console uses. The links change
 between steps, which are 20 minutes apart. The check covers stock, transit, losses, cards, reports and the SQLite export.
-Options: --seed=N, --count=N, --steps=N, --stock=N, --counts=PROBABILITY, --protected, --output=FILE. --control omits
-the typos.
+Options: --seed=N, --count=N, --steps=N, --stock=N, --counts=PROBABILITY, --protected, --late=PROBABILITY,
+--hubs=N, --period-entries=N, --restarts, --output=FILE. --control omits the typos.
 """
 
 import sqlite3
@@ -18,6 +18,7 @@ from trucks_support import *
 SITES = ("depot", "north")
 OPENING_QUANTITY = int(get_option("stock", 1000))
 COUNT_PROBABILITY = float(get_option("counts", 0.15))
+LATE_PROBABILITY = float(get_option("late", 0))
 IS_PROTECTED = "--protected" in sys.argv
 
 
@@ -27,6 +28,7 @@ class History:
         self.items = [f"item-{index}-{suffix}" for suffix in "ab"[: generator.choice([1, 1, 2])]]
         self.shelves = Counter({(site, item): OPENING_QUANTITY for site in SITES for item in self.items})
         self.totals, self.trip, self.mistakes, self.refusals = Counter(), None, [], []
+        self.papers, self.past_shelves = [], []
         self.activity = generator.choice([0.3, 0.5, 0.8])
         self.typo_probability = 0 if IS_CONTROL else generator.choice([0.2, 0.4])
 
@@ -137,6 +139,27 @@ class History:
                 self.totals["issued", site, item] += quantity
                 self.add_mistake(receipt, site, operation, {item: typed}, {item: quantity})
 
+    def move_on_paper(self):
+        """Moves goods, and leaves their entry for a later step."""
+        (source, destination), item = self.generator.sample(SITES, 2), self.generator.choice(self.items)
+        if quantity := min(self.generator.randrange(10, 60), self.shelves[source, item]):
+            operation = build_stock("issue", source, item, quantity, completed=True)
+            self.shelves[source, item] -= quantity
+            if self.generator.random() < 0.5 and not IS_PROTECTED:
+                route = {"type": "stock.move", "from": source, "to": destination}
+                operation = {**route, "item": item, "quantity": quantity, "completed": True}
+                self.shelves[destination, item] += quantity
+            self.papers.append((source, {**operation, "occurred_at": format_time(self.fleet.read_time())}))
+            self.log.append(f"paper {operation['type']} {source} {item[-1]} {quantity}")
+
+    def enter_paper(self):
+        site, operation = self.papers[0]
+        item, quantity = operation["item"], operation["quantity"]
+        typed = self.type_quantity(quantity)
+        if receipt := self.save_operation(self.select_node(site), {**operation, "quantity": typed}, f"enter {typed}"):
+            self.papers.pop(0)
+            self.add_mistake(receipt, site, operation, {item: typed}, {item: quantity}, time=operation["occurred_at"])
+
     def count_goods(self):
         site, item = self.generator.choice(SITES), self.generator.choice(self.items)
         node, theft = self.select_node(site), min(self.generator.choice([0, 0, 0, 2]), self.shelves[site, item])
@@ -192,18 +215,25 @@ class History:
     def run_step(self, description, is_final):
         length = len(self.log)
         if is_final:
+            for _ in list(self.papers):
+                self.enter_paper()
             for mistake in list(self.mistakes):
                 self.correct_mistake(mistake)
         elif self.generator.random() < self.activity:
             draw = self.generator.random()
             if self.mistakes and self.generator.random() < 0.35:
                 self.correct_mistake(self.generator.choice(self.mistakes))
+            elif self.papers and self.generator.random() < 0.3:
+                self.enter_paper()
+            elif self.generator.random() < LATE_PROBABILITY:
+                self.move_on_paper()
             elif draw < COUNT_PROBABILITY:
                 self.count_goods()
             elif draw < COUNT_PROBABILITY + 0.2:
                 self.issue_goods()
             else:
                 self.receive_goods() if self.trip else self.dispatch_goods()
+        self.past_shelves.append(dict(self.shelves))
         self.log[length:] = [f"{description} {line}" for line in self.log[length:]]
 
 
@@ -236,12 +266,19 @@ def list_problems(fleet, histories):
     reports = {
         (site, line["item"]): line for site in SITES for line in hub.list_items("reports/period", site=site, **period)
     }
+    closings = {
+        (node.name, step, site, line["item"]): line["closing"]
+        for site in SITES
+        for node in (hub, fleet.site_nodes[site][0])
+        for step, end in enumerate(fleet.step_ends)
+        for line in node.list_items("reports/period", site=site, **{**period, "to": end})
+    }
     hub.run_command("export", "sqlite", str(path))
     query = "SELECT site, item, sum(change) FROM movements GROUP BY 1, 2"
     exported = {(site, item): change for site, item, change in sqlite3.connect(path).execute(query)}
     for history in histories:
         problems = []
-        for item in history.items * (not history.mistakes and not history.is_incomplete):
+        for item in history.items * (not (history.mistakes or history.papers or history.is_incomplete)):
             is_clear = f'"{item}"' not in conflicts and not any((site, item) in flagged for site in SITES)
             transit = history.trip["truck"][item] if history.trip else 0
             expected = {"handoffs": transit, "losses": history.totals["lost", item], "early-receipts": 0}
@@ -258,6 +295,13 @@ def list_problems(fleet, histories):
                         problems.append(f"card: {site} {item} on {node.name} does not explain {quantity}")
                 if exported[site, item] != quantity or max(line["closing"], 0) != quantity:
                     problems.append(f"export: {site} {item} {exported[site, item]} {line}; expected {quantity}")
+                for name in ("hub", fleet.site_nodes[site][0].name) * is_clear:
+                    expected_closings = [shelves[site, item] for shelves in history.past_shelves]
+                    actual_closings = [closings[name, step, site, item] for step in range(len(expected_closings))]
+                    if actual_closings != expected_closings:
+                        problems.append(
+                            f"closing: {site} {item} on {name} {actual_closings}; expected {expected_closings}"
+                        )
                 if is_clear and site == "north" and line["lost"] != actual["losses"]:
                     problems.append(f"report-loss: {line}; expected {actual}")
                 if is_clear and line["adjusted"] != -history.totals["stolen", site, item]:
@@ -272,6 +316,9 @@ def list_problems(fleet, histories):
 
 def run_test(fleet):
     generator, fleet.site_nodes = random.Random(int(get_option("seed", 1))), {}
+    fleet.step_ends = []
+    if entry_count := get_option("period-entries", None):
+        fleet.hub.run_command("period", "set", entry_count)
     tablets = [add_tablet(fleet, name, site) for name, site in (("D", "depot"), ("N1", "north"), ("N2", "north"))]
     histories = [
         History(fleet, index, random.Random(generator.random())) for index in range(int(get_option("count", 300)))
@@ -290,6 +337,9 @@ def run_test(fleet):
         synchronized.append("")
         for history in histories:
             history.run_step(f"{step}:", step >= step_count)
+        fleet.step_ends.append(format_time(fleet.read_time() + 10 * MINUTE))
+        if "--restarts" in sys.argv and generator.random() < 0.5:
+            generator.choice(fleet.nodes).restart_process(signal_number=signal.SIGKILL)
         linked = [tablet for tablet in tablets if generator.random() < 0.35 or step >= step_count - 1]
         for tablet in generator.sample(linked, len(linked)):
             fleet.connect(tablet, idle_seconds=0)
@@ -311,4 +361,4 @@ def run_test(fleet):
     fleet.check_condition(not kinds, f"the problems of {len(results)} histories are {dict(kinds)}")
 
 
-run_scenario(run_test)
+run_scenario(run_test, int(get_option("hubs", 1)))
