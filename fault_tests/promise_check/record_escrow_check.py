@@ -3,6 +3,7 @@
 import collections
 
 import record_labels as labels
+from record_model import list_dependencies
 
 
 class EscrowChecker:
@@ -82,21 +83,48 @@ class EscrowChecker:
             for entry in other["entries"]
         )
 
+    def has_seen_entry(self, entry, other):
+        """Whether `other` is among the checkpoints and the transitive dependencies of `entry`."""
+        pending_entries, visited_positions = [entry], set()
+        while pending_entries:
+            entry = pending_entries.pop()
+            if entry is other or other["position"] < self.checker.checkpoint_ends[entry["checkpoint_count"]]:
+                return True
+            if entry["position"] > other["position"] and entry["position"] not in visited_positions:
+                visited_positions.add(entry["position"])
+                pending_entries += filter(
+                    None, (self.checker.by_id.get(f"{log[:10]}:{index}") for log, index in list_dependencies(entry))
+                )
+        return False
+
+    def is_skipped_reversal(self, reversal, count):
+        """Whether `reversal` is applied after `count`, and its target has missed that count."""
+        target_id = reversal["operation"]["id"]
+        target = self.checker.by_id.get(target_id[:10] + target_id[32:])
+        return (
+            reversal["reason"] is None
+            and count["position"] < reversal["position"]
+            and target
+            and target["reason"] is None
+            and not self.has_seen_entry(target, count)
+        )
+
     def has_missed_deduction(self, step):
         """Whether another member's count, which the writer of `step` lacked as confirmed, took units before its position.
 
         A count that reduced the row has deducted the goods of `step` if it was made later. For a new owner, any such count
         also deducts the issues from shares that it has not seen, while those units are still reserved.
-        Any count makes a concurrent reversal skip the row, so the units that the writer has returned are missing.
+        Any count makes the reversal of a concurrent issue skip the row, so the units that the writer has returned are missing.
         """
         entry, steps = step["entries"][0], self.steps[step["site"], step["item"], step["lot"]]
         seen_length = self.checker.checkpoint_ends[entry["checkpoint_count"]]
         is_new_owner = self.transfer_positions.get((step["site"], step["writer"]), float("inf")) < entry["position"]
-        return_positions = [
-            reversal["position"]
+        reversals = [
+            reversal
             for other in steps
             if other["action"] == "return" and other["writer"] == step["writer"]
             for reversal in other["entries"]
+            if reversal["position"] < entry["position"]
         ]
         return any(
             seen_length <= count["position"] < entry["position"]
@@ -105,7 +133,7 @@ class EscrowChecker:
             and (
                 count["operation"]["counted"] < count["operation"].get("observed_quantity", 0)
                 and (is_new_owner or other["number"] > step["number"])
-                or any(count["position"] < position < entry["position"] for position in return_positions)
+                or any(self.is_skipped_reversal(reversal, count) for reversal in reversals)
             )
             for other in steps
             if other["action"] == "count"

@@ -10,6 +10,7 @@ import multiprocessing
 import os
 import random
 import re
+import select
 import shutil
 import signal
 import subprocess
@@ -105,8 +106,16 @@ class Connection:
             self.writer.transport.abort()
         self.writer = None
 
+    def is_reusable(self):
+        """Asks the kernel, because a busy event loop can lag seconds behind the exit of the node's earlier process."""
+        if self.writer is None or self.writer.is_closing() or self.reader.at_eof():
+            return False
+        poller = select.poll()
+        poller.register(self.writer.get_extra_info("socket"), select.POLLRDHUP)
+        return not poller.poll(0)
+
     async def write_requests(self, requests):
-        if self.writer is None or self.reader.at_eof():
+        if not self.is_reusable():
             self.close_socket()
             self.reader, self.writer = await asyncio.open_connection(self.node.host, self.node.port, limit=1 << 24)
         self.writer.write(

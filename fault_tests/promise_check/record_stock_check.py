@@ -74,8 +74,6 @@ class StockChecker:
             return labels.DESTROYED_WRITE
         if any(step["is_repeated"] for step in steps):
             return labels.FORGOTTEN_KEY
-        if self.has_outdated_decision(steps, self.checker.raise_length):
-            return labels.EARLIER_RULES
         amendment_periods = {}
         for step in steps:
             for entry in self.checker.list_effective_entries(step["entries"])[:1] if "target_key" in step else ():
@@ -84,20 +82,45 @@ class StockChecker:
                 if amendment_periods.setdefault(step["target_key"], period) + 1 < period:
                     return labels.FORGOTTEN_AMENDMENT
 
-    def has_outdated_decision(self, steps, end_position=INFINITY):
-        return any(
-            entry["operation"].get("observed_target_period", INFINITY) + 1 < self.checker.find_period(entry["position"])
+    def explain_balance(self, steps, difference):
+        """Under earlier rules, an outdated decision posts nothing. That explains a `difference` of exactly its quantity."""
+        differences = {0}
+        for decision in self.list_outdated_decisions(steps):
+            if decision["position"] < self.checker.raise_length:
+                quantities = self.list_decided_quantities(decision)
+                differences |= {
+                    other + sign * quantity for other in differences for quantity in quantities for sign in (-1, 1)
+                }
+        return self.explain_difference(steps) or difference in differences and labels.EARLIER_RULES
+
+    def list_decided_quantities(self, decision):
+        """Returns the differences between the quantity that `decision` states and each that its target has had."""
+        operation = decision["operation"]
+        quantities = [target["quantity"] for target in operation.get("observed_operations", ())]
+        quantities += [
+            entry["operation"]["quantity"]
+            for step in self.steps
+            if step["action"] == "entry.amend"
+            for entry in step["entries"]
+            if entry["operation"]["id"] == operation["id"]
+        ]
+        return {quantity - operation.get("quantity", 0) for quantity in quantities}
+
+    def list_outdated_decisions(self, steps):
+        return [
+            entry
             for step in steps
             for entry in step["entries"]
-            if entry["position"] < end_position
-        )
+            if entry["operation"].get("observed_target_period", INFINITY) + 1
+            < self.checker.find_period(entry["position"])
+        ]
 
     def explain_card(self, site, item):
         """A late record that relied on a destroyed count posts nothing, and no line explains that."""
         steps = self.shelves[site, item].steps if (site, item) in self.shelves else ()
         if any(step["action"] == "stock.count" and step["is_destroyed"] for step in steps):
             return labels.DESTROYED_WRITE
-        return self.has_outdated_decision(steps) and labels.OUTDATED_DECISION
+        return self.list_outdated_decisions(steps) and labels.OUTDATED_DECISION
 
     def describe_steps(self, steps):
         return [
@@ -154,7 +177,7 @@ class StockChecker:
                     "a row that is never counted equals its shelf",
                     is_equal,
                     evidence,
-                    lambda: self.explain_difference(steps),
+                    lambda: self.explain_balance(steps, get_balance(row) - steps[-1]["quantity"]),
                 )
                 if result["report"] is not None and is_equal and not report.get(item, {}).get("opening"):
                     expected = {

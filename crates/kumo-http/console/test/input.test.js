@@ -18,6 +18,8 @@ import {
   submitDialog,
   tapTwice,
   typeValues,
+  waitForConvergence,
+  waitForStatusPoll,
   waitForWrite,
   writeConcurrently,
 } from "./support.js";
@@ -70,7 +72,11 @@ test("a double tap closes or corrects one conflict", async () => {
   await writeConcurrently(issues, issues);
   await openTab("Conflicts (4)");
   await tapTwice(findButton(page, "Close without a change").first());
+  // The confirmation moves the buttons once more.
+  await waitForConvergence();
+  await waitForStatusPoll();
   await openTab("Conflicts (3)");
+  await page.getByText("Closed or regrouped").waitFor({ state: "detached" });
   await tapTwice(findButton(page, "Record the movement").first());
   await openTab("Conflicts (2)");
   assert.equal(device.runCommand(["conflicts"]).items.length, 2);

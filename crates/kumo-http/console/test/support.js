@@ -340,6 +340,28 @@ export async function waitForStatusPoll() {
   for (let count = 0; count < 2; count++) await page.waitForRequest(/\/v1\/status/);
 }
 
+/**
+ * Runs in the page. Postpones each new timer of more than `maxDelayMs` until the returned function is called.
+ *
+ * @param {number} maxDelayMs
+ */
+function postponeLongTimers(maxDelayMs) {
+  const nativeSetTimeout = window.setTimeout;
+  let resume = () => {};
+  const resumption = new Promise((resolve) => {
+    resume = () => resolve(undefined);
+  });
+  /** @param {() => void} callback */
+  const setPostponedTimeout = (callback, delayMs = 0) =>
+    nativeSetTimeout(delayMs > maxDelayMs ? () => resumption.then(callback) : callback, delayMs);
+  Object.assign(window, { setTimeout: setPostponedTimeout });
+  return () => {
+    window.setTimeout = nativeSetTimeout;
+    // The page handles pending input before a frame.
+    return new Promise(requestAnimationFrame).then(resume);
+  };
+}
+
 /** Taps the position of `button` twice, and waits for the resulting requests. @param {Locator} button */
 export async function tapTwice(button) {
   await button.tap({ trial: true });
@@ -348,7 +370,10 @@ export async function tapTwice(button) {
   const box = await button.boundingBox();
   assert.ok(box);
   const tapCenter = () => page.touchscreen.tap(box.x + box.width / 2, box.y + box.height / 2);
+  // However late a loaded machine delivers the second tap, the page's timers advance only by the interval.
+  const resumeTimers = await page.evaluateHandle(postponeLongTimers, DOUBLE_TAP_INTERVAL_MS);
   await Promise.all([tapCenter(), sleep(DOUBLE_TAP_INTERVAL_MS).then(tapCenter)]);
+  await resumeTimers.evaluate((resume) => resume());
   await sleep(1000);
 }
 

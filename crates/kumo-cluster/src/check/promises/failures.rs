@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 
+use kumo_log::EntryId;
 use serde_json::Value;
 
 use super::{Exemption, Index, Promise, Report, catch_up, history_gaps, retries};
@@ -135,10 +136,10 @@ impl FailedRequest<'_> {
                     && !self.has_shown_outcome()
                     && self.may_have_skipped_entry()
             }
-            (Receipt { .. }, _, "catching_up")
+            (Receipt { id }, _, "catching_up")
                 if failure.message.contains(LOST_CHECKPOINT_TEXT) =>
             {
-                self.has_fault_since(0.0, FaultKind::loses_disk)
+                self.has_fault_since(0.0, FaultKind::loses_disk) && self.may_lack_entry(*id)
             }
             // The retry of a saved write reads its receipt, so it fails only while a read may.
             (Write { key }, _, "catching_up")
@@ -192,12 +193,15 @@ impl FailedRequest<'_> {
             (Membership { .. }, Some(404 | 409 | 422), _)
             | (BoundedDigest { .. }, _, "timeout") => true,
             // `durability` checks whether the node may have forgotten the entry.
-            (Receipt { id }, Some(404), _) => self
-                .index
-                .find_entry(*id)
-                .is_none_or(|entry| Some(entry.position) >= self.find_confirmed_length()),
+            (Receipt { id }, Some(404), _) => self.may_lack_entry(*id),
             _ => false,
         }
+    }
+
+    /// Whether the entry `id` is beyond the confirmed length that the node has shown since its last disk loss.
+    fn may_lack_entry(&self, id: EntryId) -> bool {
+        (self.index.find_entry(id))
+            .is_none_or(|entry| Some(entry.position) >= self.find_confirmed_length())
     }
 
     fn has_fault_since(&self, start: f64, is_relevant: fn(FaultKind) -> bool) -> bool {

@@ -270,17 +270,19 @@ fn confirmed_receipt_is_postponed_again_only_after_a_disk_loss() {
 
 #[test]
 fn receipt_waits_for_lost_checkpoints_only_after_a_loss() {
-    let postpone_receipt = |kind| {
+    let postpone_receipt = |kind, shown_length| {
         move |record: &mut Record| {
             record.add_fault(kind, 100.0, 101.0);
+            record.add_digest(HUB, [shown_length; 2]);
             let id = create_id(HUB, 1);
             record.add_failure(Request::Receipt { id }, Some(503), "catching_up");
-            let failure = record.events[2].response.as_mut().unwrap_err();
+            let failure = record.events[3].response.as_mut().unwrap_err();
             failure.message = crate::check::recorder::LOST_CHECKPOINT_TEXT.into();
         }
     };
-    assert_passes(postpone_receipt(FaultKind::Corruption));
-    assert_violates(Promise::P5, postpone_receipt(FaultKind::Kill));
+    assert_passes(postpone_receipt(FaultKind::Corruption, 0));
+    assert_violates(Promise::P5, postpone_receipt(FaultKind::Corruption, 3));
+    assert_violates(Promise::P5, postpone_receipt(FaultKind::Kill, 3));
 }
 
 #[test]
