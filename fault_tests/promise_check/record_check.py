@@ -1447,6 +1447,24 @@ class Checker:
                     break
         return "fast-forwarded" in self.logs[node] and self.has_fault(node, 0, time)
 
+    def has_accepted_write(self, node, time):
+        """Whether `node` saved a write between its last fault and `time`. The stopped process answers those that precede a loss."""
+        faults = [
+            fault
+            for fault in self.node_faults[node]
+            if fault["start"] < time and fault["fault"] not in ("pause", "full")
+        ]
+        last_start = max((fault["start"] for fault in faults), default=0)
+        loss_time = max((fault.get("loss_time", 0) for fault in faults), default=0)
+        return any(
+            record["kind"] == "write"
+            and record["status"] == 200
+            and not record.get("replayed")
+            and loss_time < record["start"]
+            and last_start + 0.5 <= record["end"] < time
+            for record in self.by_node[node]
+        )
+
     def explain_catching_up(self, record):
         """A loss excuses the wait only until the process accepts a write, or for a hub's reads until it has a quorum."""
         node, start = record["node"], record["start"]
@@ -1478,18 +1496,7 @@ class Checker:
         )
         if is_read and self.is_hub_catching_up(node, start):
             return labels.HUB_CATCH_UP
-        last_start = max(
-            (
-                fault["start"]
-                for fault in self.node_faults[node]
-                if fault["start"] < start and fault["fault"] not in ("pause", "full")
-            ),
-            default=0,
-        )
-        times = self.write_times[node]
-        if bisect.bisect_left(times, last_start + 0.5) == bisect.bisect_left(times, start) and self.has_fault(
-            node, 0, record["end"], LOSS_FAULTS
-        ):
+        if not self.has_accepted_write(node, start) and self.has_fault(node, 0, record["end"], LOSS_FAULTS):
             return labels.CATCH_UP
         if any(
             fault["fault"] == "damage" and "while running" in (fault["detail"] or "") and fault["start"] < start
@@ -1499,10 +1506,6 @@ class Checker:
         return self.has_fault(node, start - 33, record["end"], ["full"]) and labels.FULL_DISK
 
     def check_errors(self):
-        self.write_times = collections.defaultdict(list)
-        for record in self.by_kind["write"]:
-            if record["status"] == 200 and not record.get("replayed"):
-                self.write_times[record["node"]].append(record["end"])
         for record in self.records:
             if "status" not in record or record["kind"] == "tail":
                 continue
@@ -1625,7 +1628,9 @@ class Checker:
                 self.check(
                     "H10",
                     "a group correction is refused only for a documented cause",
-                    code in ("not_writer", "writer_revoked", "retry_undecidable", "site_not_allowed"),
+                    code in ("not_writer", "writer_revoked", "retry_undecidable", "site_not_allowed")
+                    or code == "hub_busy"
+                    and not self.is_permanent_hub(node),
                     record,
                 )
             elif is_write:
@@ -1817,6 +1822,23 @@ class Checker:
                 for first, second in itertools.pairwise(samples)
             )
 
+    def explain_kept_range(self, waiver, log, indexes):
+        """A loss explains a destroyed write from the status that advised `waiver` until its placeholder is seen as confirmed."""
+        entry_ids = [entry_id for index in indexes if self.is_destroyed(entry_id := f"{log[:10]}:{index}")]
+        position = min(
+            (self.by_id[entry_id]["position"] for entry_id in entry_ids if entry_id in self.by_id),
+            default=float("inf"),
+        )
+        confirmation_time = next(
+            (record["end"] for record in self.records if record.get("lengths", [0])[0] > position), float("inf")
+        )
+        writer = self.log_writers.get(log[:10])
+        return (
+            writer
+            and self.has_lost_own_writes(writer, waiver["advice_time"], confirmation_time)
+            and labels.DESTROYED_WRITE
+        )
+
     def check_waivers(self):
         for record in self.by_kind["waiver"]:
             status, code = record["response_status"], (record["response_error"] or {}).get("code")
@@ -1854,7 +1876,7 @@ class Checker:
                         "the writes that a waiver keeps are confirmed",
                         is_kept or is_adjacent,
                         record,
-                        lambda: writer and self.has_lost_own_writes(writer, record["start"]) and labels.DESTROYED_WRITE,
+                        lambda: self.explain_kept_range(record, log, range(first, last + 1)),
                     )
 
     def check_upgrade(self):

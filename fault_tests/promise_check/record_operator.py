@@ -72,6 +72,7 @@ class AdviceFollower:
                 self.recorder.save_record(
                     "waiver",
                     {"start": record["start"], "end": record["end"]},
+                    advice_time=advice_time,
                     logs=request.get("logs") or [request["log"]],
                     kept_ranges=request.get("kept_ranges"),
                     response_status=record["status"],

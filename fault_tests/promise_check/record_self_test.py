@@ -70,6 +70,7 @@ def corrupt_administration(data, baseline):
     second["operation"]["note"] = f"mismatch-{key}/0"
     waiver = {
         "kind": "waiver",
+        "advice_time": time,
         "start": time,
         "end": time,
         "logs": [next(entry["log"] for entry in history if entry["log"][:10] in baseline.log_writers)],

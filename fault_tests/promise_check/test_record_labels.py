@@ -1,0 +1,110 @@
+"""Plants a fault beside each of several excuses of the checker, and requires that only the excused case gets a label."""
+
+import asyncio
+import select
+import socket
+import types
+import unittest
+
+import record_labels as labels
+from record_check import Checker
+from record_escrow_check import EscrowChecker
+from record_load import Connection
+from record_stock_check import StockChecker
+
+NODE, FIRST_LOG, SECOND_LOG = "device-0000", "a" * 32, "b" * 32
+
+
+def create_checker(records=(), history=()):
+    final = {"options": {"upgrade_from": "", "faults": []}, "keys": {}, "nodes": {}}
+    entries = [entry | {"position": position} for position, entry in enumerate(history)]
+    records = sorted(records, key=lambda record: record["end"])
+    checker = Checker({"records": records, "history": entries, "lists": {"stock": []}, "final": final, "logs": {}})
+    checker.checkpoint_ends, checker.period_starts, checker.entries_by_key = [0], [], {}
+    return checker
+
+
+def create_entry(log, index, operation, reason=None, heads=()):
+    fields = {"id": f"{log}:{index}", "log": log, "index": index, "writer": log, "kind": "operation"}
+    return fields | {"operation": operation, "reason": reason, "heads": heads, "checkpoint_count": 0}
+
+
+def create_wipe(start, loss_time):
+    fields = {"kind": "fault", "fault": "wipe", "nodes": [NODE], "detail": None}
+    return fields | {"start": start, "loss_time": loss_time, "end": loss_time + 1}
+
+
+def create_write(start, end):
+    fields = {"kind": "write", "node": NODE, "role": "first", "status": 200}
+    return fields | {"start": start, "end": end, "receipts": [[f"{FIRST_LOG[:10]}:0"]]}
+
+
+class LabelTest(unittest.TestCase):
+    def test_catch_up_ends_with_a_write_of_the_new_process(self):
+        def explain_refusal(write):
+            refusal = create_write(20, 20.1) | {"status": 503, "error": {"message": "catching up"}}
+            return create_checker([create_wipe(10, 12), write]).explain_catching_up(refusal)
+
+        self.assertEqual(explain_refusal(create_write(9.9, 11)), labels.CATCH_UP)
+        self.assertEqual(explain_refusal(create_write(11.5, 14)), labels.CATCH_UP)
+        self.assertFalse(explain_refusal(create_write(12.5, 14)))
+
+    def test_loss_explains_a_kept_write_only_until_its_placeholder_is_confirmed(self):
+        def explain_placeholder(wipe):
+            read = {"kind": "digest", "node": "hub-00", "end": 30, "lengths": [1, 1]}
+            checker = create_checker([create_write(1, 2), wipe, read], [create_entry(FIRST_LOG, 0, {}, "waived")])
+            return checker.explain_kept_range({"advice_time": 10}, FIRST_LOG, range(1))
+
+        self.assertEqual(explain_placeholder(create_wipe(20, 21)), labels.DESTROYED_WRITE)
+        self.assertFalse(explain_placeholder(create_wipe(40, 41)))
+        self.assertFalse(explain_placeholder(create_wipe(5, 6)))
+
+    def test_count_skips_only_the_applied_reversal_of_an_issue_that_missed_it(self):
+        def is_skipped(issue_heads=(), reason=None):
+            history = [
+                create_entry(SECOND_LOG, 0, {"type": "stock.count"}),
+                create_entry(FIRST_LOG, 0, {"type": "kv.put"}, heads=issue_heads),
+                create_entry(FIRST_LOG, 1, {"type": "stock.issue"}),
+                create_entry(FIRST_LOG, 2, {"type": "entry.reverse", "id": f"{FIRST_LOG}:1"}, reason),
+            ]
+            checker = create_checker(history=history)
+            return EscrowChecker(checker).is_skipped_reversal(checker.history[3], checker.history[0])
+
+        self.assertTrue(is_skipped())
+        self.assertFalse(is_skipped(issue_heads=[[SECOND_LOG, 1]]))
+        self.assertFalse(is_skipped(reason="not_found"))
+
+    def test_outdated_decision_explains_only_a_balance_that_differs_by_its_quantity(self):
+        fields = {"id": f"{SECOND_LOG}:0", "observed_operations": [{"quantity": 17}], "observed_target_period": 0}
+        checker = create_checker(history=[create_entry(FIRST_LOG, 0, {"type": "entry.amend", "quantity": 7} | fields)])
+        checker.period_starts, checker.raise_length = [0, 0], 1
+        steps = [{"entries": checker.history, "is_destroyed": False, "is_repeated": False}]
+        self.assertEqual(StockChecker(checker).explain_balance(steps, -10), labels.EARLIER_RULES)
+        self.assertFalse(StockChecker(checker).explain_balance(steps, -9))
+        self.assertFalse(StockChecker(checker).explain_difference(steps))
+        checker.raise_length = 0
+        self.assertFalse(StockChecker(checker).explain_balance(steps, -10))
+
+
+class ConnectionTest(unittest.IsolatedAsyncioTestCase):
+    async def test_request_uses_no_connection_that_was_closed_while_the_event_loop_was_blocked(self):
+        with socket.create_server(("127.0.0.1", 0)) as server:
+            node = types.SimpleNamespace(name=NODE, host="127.0.0.1", port=server.getsockname()[1], token="")
+            connection = Connection(node)
+            await connection.write_requests([])
+            first_writer, (peer, _) = connection.writer, server.accept()
+            await connection.write_requests([])
+            self.assertIs(connection.writer, first_writer)
+            peer.close()
+            select.select([first_writer.get_extra_info("socket")], [], [])
+            await connection.write_requests([])
+            self.assertIsNot(connection.writer, first_writer)
+            # A connection that closes after the request is still a failure of the node.
+            response = asyncio.create_task(connection.send_request("GET", "/"))
+            await asyncio.sleep(0)
+            server.accept()[0].close()
+            self.assertEqual((await response)[0]["status"], 0)
+
+
+if __name__ == "__main__":
+    unittest.main()
