@@ -56,6 +56,14 @@ impl ClockSample {
         self.compute_offset_ms().unsigned_abs() <= MAX_STEP_MS
     }
 
+    /// Like [`Self::shows_agreement`], until the local clock may have drifted too far by `local_ms`. Two such clocks
+    /// differ by at most [`MAX_UNCORRECTED_MS`](crate::MAX_UNCORRECTED_MS).
+    pub(crate) fn shows_agreement_at(&self, local_ms: i64) -> bool {
+        let max_offset_ms = (self.compute_offset_ms().unsigned_abs())
+            .saturating_add(compute_drift_ms(self.local_ms, local_ms));
+        self.shows_agreement() && max_offset_ms <= crate::MAX_UNCORRECTED_MS / 2
+    }
+
     /// Whether most of `samples`, and at least two, have about this one's offset.
     pub(crate) fn has_majority(&self, samples: &[Self]) -> bool {
         let count = (samples.iter().filter(|other| self.has_same_offset(other))).count();

@@ -115,16 +115,19 @@ impl ClockTracker {
                 ..CurrentClock::default()
             }
         });
+        let time_ms = (current.origin_ms.saturating_add(system.boot_clock_ms))
+            .saturating_add(current.correction_ms);
         ClockState {
             reading: ClockReading {
                 clock: current.id,
-                time_ms: (current.origin_ms.saturating_add(system.boot_clock_ms))
-                    .saturating_add(current.correction_ms),
+                time_ms,
             },
             sample: current.sample,
             is_confirmed: current.correction_ms == 0
                 && (self.hub_samples.agrees_with_peer(current.id))
-                    .or(current.sample.map(|sample| sample.shows_agreement()))
+                    .or(current
+                        .sample
+                        .map(|sample| sample.shows_agreement_at(time_ms)))
                     .unwrap_or(false),
             correction_ms: current.correction_ms,
             min_hub_time_ms: self.min_hub_time.as_ref().map(MinTime::compute_time_ms),

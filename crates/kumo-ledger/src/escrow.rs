@@ -512,7 +512,8 @@ impl<'a> Planner<'a> {
         Ok(match division.compute_excess(share.quantity) {
             0 => 0,
             excess if self.has_rules_6 => excess,
-            _ => share.quantity,
+            // An owner on release 0.3.0 divides differently, and would grant the same share again.
+            _ => share.quantity * u64::from(row.deficit() > 0),
         })
     }
 

@@ -115,20 +115,33 @@ export async function findCountQuestion(operations, handoff) {
     const isRecent = Date.parse(row?.counted_at ?? "") > getNodeTime() - RECORDING_MARGIN_MS;
     return isRecent || row?.count_variance === change.change ? row : undefined;
   });
-  const row = rows.find((candidate, index) => {
+  const doubtfulRows = rows.filter((candidate, index) => {
     const [minimum, maximum] = candidate?.included_changes ?? [0, 0];
     const { change } = changes[index];
     return change !== 0 && (change === candidate?.count_variance || (minimum <= change && change <= maximum));
   });
+  const row = doubtfulRows[0];
   if (!row?.counted_at) return undefined;
-  // `before_count` covers every line at a site.
+  // `before_count` covers every line at a site, and an empty one covers every line.
   const isWholeSiteCounted = changes.every(({ site }, index) => (site === row.site) === Boolean(rows[index]));
+  const counts = (isWholeSiteCounted ? rows : doubtfulRows)
+    .flatMap((counted) => (counted?.counted_at ? [{ ...counted, time: counted.counted_at }] : []))
+    .sort((first, second) => Date.parse(first.time) - Date.parse(second.time));
+  const [first, last] = [counts[0], counts[counts.length - 1]];
+  const hasOneTime = first.time === last.time;
+  const describeCount = (/** @type {typeof first} */ count) =>
+    `${describeItem(count)} was counted at ${isolateName(count.site)} on ${describeTime(count.time)}`;
+  const description = hasOneTime
+    ? describeCount({ ...row, time: first.time })
+    : `${describeCount(first)}, and ${describeCount(last)}`;
+  const object = hasOneTime ? "the count" : "both counts";
+  const otherAnswer = isWholeSiteCounted ? (hasOneTime ? "Unknown" : "Between, or unknown") : "Before, or unknown";
   return {
-    text: `${describeItem(row)} was counted at ${isolateName(row.site)} on ${describeTime(row.counted_at)}. When did these goods move?`,
+    text: `${description}. When did these goods move?`,
     answers: {
-      "After the count": [],
-      ...(isWholeSiteCounted && { "Before the count": [row.site] }),
-      [isWholeSiteCounted ? "Unknown: ask for a recount" : "Before, or unknown: ask for a recount"]: null,
+      [`After ${object}`]: [],
+      ...(isWholeSiteCounted && { [`Before ${object}`]: [row.site] }),
+      [`${otherAnswer}: ask for a recount`]: null,
     },
   };
 }

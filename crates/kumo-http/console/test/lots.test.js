@@ -68,6 +68,21 @@ test("a movement asks whether the last count includes it, if the variance can co
   );
 });
 
+test("a movement between two counts names both, and its answer does not cover only one", async () => {
+  const buildCount = (/** @type {string} */ site, /** @type {number} */ counted) => [
+    buildReceive(site, "oil", 100),
+    { type: "stock.count", site, item: "oil", counted },
+  ];
+  await openConsole(buildCount(device.site, 90));
+  await advanceClocks(240);
+  device.writeConfirmed(buildCount("north", 110));
+  await submitDialog(findRow("oil", "90").first(), "Move", { to: "north", quantity: "10" });
+  await page.getByText(/was counted at .*truck-1.*, and .*was counted at .*north/).waitFor();
+  await findButton(page, "After both counts").waitFor();
+  await findButton(page, "Before, or unknown: ask for a recount").tap();
+  await waitUntil(() => device.runCommand(["stock"]).items.every((/** @type {any} */ row) => row.needs_recount));
+});
+
 test("a movement that equals the variance of an old count asks whether that includes it", async () => {
   await openConsole([
     buildReceive(device.site, "oil", 30),

@@ -15,7 +15,7 @@ use super::{
 use crate::operation::{Action, SiteList, get_writer_period, visit_operations};
 use crate::rows::{
     ConflictOrigin, ProtectionRow, RecountCauses, SiteLimits, StockKey, StockRow, Table,
-    compute_key_id, decode_key, decode_record,
+    WriterPeriod, compute_key_id, decode_key, decode_record,
 };
 use crate::tag;
 
@@ -77,6 +77,15 @@ pub(crate) fn find_obstacle(
 ) -> Result<Option<Obstacle>, ViewError> {
     let policies = Policies::load(rows, membership)?;
     Planner::new(rows, membership, &policies, writer).find_obstacle(site, item)
+}
+
+/// Whether `row` has a count that a movement with `observed_counts` had not seen. For an outdated movement, the rules
+/// also assume that of each count in its own period.
+fn has_certain_later_count(row: &StockRow, observed_counts: u64, writer: WriterPeriod) -> bool {
+    row.is_repost_skipped(observed_counts, writer, crate::RULES_VERSION_6)
+        && (!writer.is_outdated
+            || row.count_period > writer.period
+            || row.count_since(row.counts, writer.period) > observed_counts)
 }
 
 impl Planner<'_> {
@@ -303,7 +312,7 @@ impl Planner<'_> {
                 ConflictOrigin::describe_period(id, period, self.periods, self.rows)?;
             if let Some(row) = value.as_deref().map(StockRow::decode).transpose()?
                 && !row.needs_recount()
-                && !row.is_repost_skipped(observed_counts, writer_period, crate::RULES_VERSION_6)
+                && !has_certain_later_count(&row, observed_counts, writer_period)
             {
                 keys.insert(names);
             }

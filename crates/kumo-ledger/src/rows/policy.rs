@@ -43,7 +43,7 @@ pub struct ItemRow<'a> {
 pub struct ProtectionRow {
     /// Identifies the entry that wrote the row.
     pub stamp: u64,
-    /// The checkpoint count of that entry.
+    /// The checkpoint count of that entry, or 0 if its checkpoint has a gap.
     pub checkpoint_count: u64,
     /// Has the bit of each site at which that entry's writer saw stock of the item. It is 0 after an end.
     pub site_mask: u64,

@@ -127,7 +127,7 @@ impl Executor<'_> {
             confirmed_count: None,
             period: self.context.writer.periods.find_period(u64::MAX),
             stamp: self.compute_stamp(),
-            checkpoint_count: self.find_checkpoint_count().unwrap_or(u64::MAX),
+            checkpoint_count: self.find_checkpoint_count().unwrap_or(0),
             site_mask,
         };
         let slot = self.resolve_row(Table::Protection, &[item]);
