@@ -7,6 +7,8 @@ A model tester found it on f08ab6ee.
 - **Fix.** It stores one. A retry after over 5 minutes sends it as `occurred_at` under the same key, and the undated body only if that key is in use.
   A wiped or restored node recognizes a random key only with the same body, so an attempt whose key request found no node is dated from the start.
 - **Cost.** A dated retry under an issued key is `retry_undecidable` on a wiped node that lacks the first attempt.
-- **What remains.** If the key request timed out and the node has restarted since, the retry is dated only if the node knows a later count. A count that
-  merges after such a retry still loses the goods twice. The console cannot tell that restart from a restore, after which a dated body would be saved twice.
-- **Tests.** `crates/kumo-http/console/test/earlier_attempts.test.js`: "a retry after two hours" and "a retry keeps its time".
+- **Second fix.** If the key request had timed out and the node had restarted since, the retry was dated only if the node knew a later count. Rules 6 recognize another body
+  under a random key too, so every old retry is now dated under them. If the first attempt was saved, and the node was restored and is offline, the merge lists one attempt as a
+  `retry_undecidable` conflict instead of a `duplicate`. Dating every write whose key request times out was rejected: a date narrows the margin in which a count flags a movement.
+- **Tests.** `crates/kumo-http/console/test/earlier_attempts.test.js`: "a retry after two hours", "a retry keeps its time" and "a saved issue with a random key".
+  The test of a hung node failed before the second fix.

@@ -8,4 +8,5 @@ A model tester found it on real processes.
 - **Cause:** `crates/kumo-cli/src/commands/waybill.rs:139` fetches the draft, which needs an open shipment, before `find_saved_receipt`.
 - **Script:** `fault_tests/trips/retried_waybill_receipt_fails.py`
 - **Fix:** If the draft fails, the command prints the receipt that its key has saved for the same code, date and quantities.
-- **What remains:** A retry with scanned QR codes still fails, because only the node decodes their shipment. Its message says that the waybill has been received.
+- **Second fix:** The command decodes the shipment of scanned QR codes too. Their retry failed on a node that lacked the dispatch.
+  `a_retry_of_a_scanned_receipt_prints_the_first_receipt` failed first.

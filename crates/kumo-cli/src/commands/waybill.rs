@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use jiff::Timestamp;
 use kumo_documents::spreadsheet::FileOptions;
-use kumo_documents::waybill::{DispatchDraft, ReceiptDraft, Waybill};
+use kumo_documents::waybill::{DispatchDraft, ReceiptDraft, Waybill, find_scanned_shipment};
 use reqwest::Method;
 use serde_json::{Value, json};
 
@@ -136,7 +136,8 @@ pub async fn run_waybill_command(
             } else {
                 codes.join(" ").into()
             };
-            let typed_code = normalize_code(&String::from_utf8_lossy(&text));
+            let input = String::from_utf8_lossy(&text);
+            let code = normalize_code(find_scanned_shipment(&input).as_deref().unwrap_or(&input));
             let mut date = json!({});
             set_occurred_at(&mut date, occurred_at);
             let has_same_options = |saved: &Value| {
@@ -151,7 +152,7 @@ pub async fn run_waybill_command(
                 Err(error) => {
                     let is_same_receipt = |saved: &Value| {
                         saved["type"] == "shipment.receive"
-                            && saved["shipment"].as_str().map(normalize_code) == Some(typed_code)
+                            && saved["shipment"].as_str().map(normalize_code) == Some(code)
                             && has_same_options(saved)
                     };
                     let receipt = options.find_saved_receipt(client, is_same_receipt).await?;

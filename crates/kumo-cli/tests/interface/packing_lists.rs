@@ -37,3 +37,28 @@ fn repeated_rows_are_one_line_and_a_scan_may_have_a_symbology_prefix() {
     );
     assert_eq!(hub.get_quantities("?site=camp")["camp/rice/"], 15);
 }
+
+#[test]
+fn a_retry_of_a_scanned_receipt_prints_the_first_receipt() {
+    let hub = TestNode::start_founder();
+    hub.write_confirmed(&[build_receive("depot", "rice", 100)]);
+    let [code, other_code] = ["S", "T"].map(|shipment| {
+        let route = ["--site", "depot", "--to", "camp", "--shipment", shipment];
+        let arguments = [&["waybill", "send", "-"], &route[..]].concat();
+        hub.run_text(&arguments, b"item,quantity\nrice,10\n");
+        let waybill = (hub.get(&format!("/v1/waybill?shipment={shipment}"))).expect_ok();
+        waybill["codes"][0].as_str().unwrap().to_owned()
+    });
+    // This node lacks the dispatches.
+    let camp = TestNode::start_founder();
+    let build_arguments = |code, key| ["waybill", "receive", code, "--idempotency-key", key];
+    camp.run_text(&build_arguments(&other_code, "other"), b"");
+    let [first_id, retry_id] = [(); 2].map(|()| {
+        let output = camp.run_text(&build_arguments(&code, "key"), b"");
+        output.split_whitespace().next().unwrap().to_owned()
+    });
+    assert_eq!(retry_id, first_id);
+    let output = camp.run_command(&build_arguments(&other_code, "key"), b"");
+    assert!(!output.status.success(), "{output:?}");
+    assert_eq!(camp.get_quantities("?site=camp")["camp/rice/"], 20);
+}

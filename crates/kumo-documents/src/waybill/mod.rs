@@ -83,6 +83,14 @@ pub fn build_waybill(rows: &dyn Rows, name: &str) -> Result<Waybill> {
     })
 }
 
+/// Returns the name of the shipment that `text` is a complete scan of.
+pub fn find_scanned_shipment(text: &str) -> Option<String> {
+    match has_code(text).then(|| decode_waybill(text))? {
+        Ok(ScannedWaybill::Complete(shipment, _)) => Some(shipment.shipment),
+        _ => None,
+    }
+}
+
 /// Drafts the receipt of `text`: the scanned codes of a waybill, or the name of an open shipment.
 pub fn draft_receipt(rows: &dyn Rows, text: &str) -> Result<ReceiptDraft> {
     let (mut draft, mut instance) = (ReceiptDraft::default(), None);

@@ -251,8 +251,8 @@ function isOldAttempt({ time, node }) {
 /**
  * Dates the stored `attempt` if it is old, so that a count after its first request does not lose its goods again.
  *
- * A wiped or restored node recognizes a random key only with the same body. Unless such an attempt was dated from
- * the start, it is therefore dated only if a count is known, and the second entry would then not change that row.
+ * Before rules 6, a wiped or restored node recognizes a random key only with the same body. Unless such an attempt was
+ * dated from the start, it is therefore dated only if a count is known, and the second entry would then not change that row.
  *
  * @param {Attempt} attempt
  */
@@ -260,7 +260,8 @@ async function dateOldAttempt(attempt) {
   const { body, time = 0, node, row } = attempt;
   if (!isOldAttempt(attempt) || attempt.isDated || !dateMovements(body, time)) return;
   await refreshCurrentNode();
-  const isKeyKnown = (attempt.issuedBody && !attempt.ownKey) || node?.run_id === currentNode?.run_id;
+  const isKeyKnown =
+    (node?.rules_version ?? 0) >= 6 || (attempt.issuedBody && !attempt.ownKey) || node?.run_id === currentNode?.run_id;
   // A second entry of a count states the same shelf.
   if (!isKeyKnown && body.type !== "stock.count" && !(await isCountedSince(body, time, row))) return;
   const attempts = listAttempts().map((other) => (isSameRequest(other, attempt) ? { ...other, isDated: true } : other));

@@ -91,11 +91,21 @@ for (const dismissesBanner of [false, true]) {
   });
 }
 
-for (const isWiped of [false, true]) {
-  test(`a saved issue is not saved again by a retry after two hours${isWiped ? " and a wipe" : ""}`, {
+for (const [isWiped, hasRandomKey] of [
+  [false, false],
+  [true, false],
+  [false, true],
+  [true, true],
+]) {
+  const subject = `a saved issue${hasRandomKey ? " with a random key" : ""}`;
+  test(`${subject} is not saved again by a retry after two hours${isWiped ? " and a wipe" : ""}`, {
     skip,
   }, async () => {
     await openConsole([buildReceive(device.site, "rice", 100)]);
+    if (hasRandomKey) {
+      const json = { error: { code: "catching_up", message: "the node is catching up" } };
+      await page.route(/\/v1\/idempotency-keys$/, (route) => route.fulfill({ status: 503, json }));
+    }
     await interruptWrite(() => fillAndSave(findRow("rice"), "Issue", { quantity: "10" }));
     await findButton(page, "Cancel").tap();
     if (isWiped) await wipeDevice();
@@ -130,8 +140,7 @@ for (const isNodeDown of [false, true]) {
   });
 }
 
-// Known issue console8: the key is random and the node may have been restored, so the body must not change.
-test("a retry keeps its time after its node has hung and restarted", { skip, todo: true }, async () => {
+test("a retry keeps its time after its node has hung and restarted", { skip }, async () => {
   await openConsole([buildReceive(device.site, "rice", 100)]);
   await findButton(findRow("rice"), "Issue").tap();
   await page.locator("dialog [name=quantity]").fill("10");

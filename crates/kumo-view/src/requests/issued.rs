@@ -80,6 +80,7 @@ impl IssuedRequest {
     pub fn classify_superseding_attempt(
         &self,
         context: &Context<'_>,
+        request_version: u32,
         rows: &mut impl Transaction,
     ) -> Attempt {
         let (_, slot) = self.resolve_first_operation(&context.writer.key, rows);
@@ -89,7 +90,7 @@ impl IssuedRequest {
         } else if self.is_in_block(block) || self.has_offset(block, CONTINUED_OFFSET) {
             Attempt::Conflicting
         } else {
-            self.classify_attempt(context, rows, slot)
+            self.classify_attempt(context, request_version, rows, slot)
         }
     }
 
@@ -98,10 +99,12 @@ impl IssuedRequest {
     pub fn record_superseding_use(
         &self,
         context: &Context<'_>,
+        request_version: u32,
         rows: &mut impl Transaction,
         value: &mut Vec<u8>,
     ) {
-        if self.classify_superseding_attempt(context, rows) != Attempt::Conflicting {
+        if self.classify_superseding_attempt(context, request_version, rows) != Attempt::Conflicting
+        {
             let (_, slot) = self.resolve_first_operation(&context.writer.key, rows);
             self.insert_offset(PERMANENT_PERIOD, rows, (slot, SUPERSEDED_OFFSET), value);
         }
@@ -111,6 +114,7 @@ impl IssuedRequest {
     pub fn classify_attempt(
         &self,
         context: &Context<'_>,
+        request_version: u32,
         rows: &mut impl Transaction,
         slot: Slot,
     ) -> Attempt {
@@ -128,6 +132,10 @@ impl IssuedRequest {
         let periods = &context.writer.periods;
         let first_period = periods.find_index(self.issue_count.unwrap_or(context.checkpoint_count));
         if !is_period_expired(first_period, periods) {
+            return Attempt::First;
+        }
+        // A late use follows the end of its key's process, so none of request version 1 has a key of a process that saw version 2.
+        if self.issue_count.is_none() && request_version > 1 && context.writer_period() >= 0 {
             return Attempt::First;
         }
         // A log uses each of its numbers once, so only a late use can precede an old backlog's.

@@ -286,13 +286,19 @@ impl RequestCheck {
     #[inline]
     pub fn classify_attempt(&self, context: &Context<'_>, rows: &mut impl Transaction) -> Attempt {
         match &self.kind {
-            Kind::Issued(request) => request.classify_attempt(context, rows, self.slots[1]),
+            Kind::Issued(request) => {
+                request.classify_attempt(context, self.request_version, rows, self.slots[1])
+            }
             Kind::Waived(request) => request.classify_attempt(rows, self.slots[1]),
             Kind::Tagged(request) => {
                 let attempt = request.classify_attempt(&context.writer.key, rows, self.slots);
                 match (attempt, self.superseded_key) {
                     (Attempt::First | Attempt::Undecidable, Some(key)) => {
-                        match (key.to_original()).classify_superseding_attempt(context, rows) {
+                        match (key.to_original()).classify_superseding_attempt(
+                            context,
+                            self.request_version,
+                            rows,
+                        ) {
                             Attempt::First => attempt,
                             other => other,
                         }
@@ -326,7 +332,12 @@ impl RequestCheck {
             Kind::Tagged(request) => {
                 request.record_attempt(is_counted, rows, self.slots, buffer);
                 if let Some(key) = self.superseded_key.filter(|_| is_counted) {
-                    (key.to_original()).record_superseding_use(context, rows, buffer);
+                    (key.to_original()).record_superseding_use(
+                        context,
+                        self.request_version,
+                        rows,
+                        buffer,
+                    );
                 }
             }
         }

@@ -180,6 +180,31 @@ fn request_version_2_recognizes_a_first_attempt_at_any_time_after_its_retry() {
 }
 
 #[test]
+fn a_late_use_before_request_version_2_puts_only_earlier_backlogs_in_doubt() {
+    let mut world = World::with_period_length(ViewConfig::default(), 50);
+    let (retry, first_count) = (build_retry(&world, 2, 0), world.chain().checkpoint_count());
+    let first_writer = restart_writer(&mut world, 2, 1);
+    apply_request(&mut world, 2, retry, &[REQUIRE_FIRST]);
+    world.append_changes(NEAR, &[Change::SetRulesVersion(2)]);
+    world.confirm_everything();
+    let raise_count = world.chain().checkpoint_count();
+    restart_writer(&mut world, 2, 2);
+    let later_writer = restart_writer(&mut world, 2, 3);
+    start_period(&mut world);
+    start_period(&mut world);
+    for (mut writer, checkpoint_count, expected) in [
+        (first_writer, first_count, UNDECIDABLE),
+        (later_writer, raise_count, Outcome::Applied),
+    ] {
+        let log = (&mut writer, checkpoint_count);
+        assert_eq!(
+            merge_backlog(&mut world, log, Request::Issued { sequence: 0 }),
+            expected
+        );
+    }
+}
+
+#[test]
 fn a_superseded_write_is_rejected_at_any_time() {
     let mut world = create_world(2);
     let checkpoint_count = world.chain().checkpoint_count();
