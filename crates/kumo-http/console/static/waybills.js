@@ -56,7 +56,7 @@ export async function addNamedShipments(receipts) {
   /** @type {Shipment[]} */
   const shipments = receipts.length > 0 ? await getAllItems("/v1/shipments") : [];
   const handoffs = shipments.flatMap(listHandoffs);
-  return receipts.map((receipt) => ({
+  return (await addDispatchNumbers(receipts, handoffs)).map((receipt) => ({
     ...receipt,
     namedShipments: handoffs
       .filter((row) => hasSameNumber(row, receipt) && isSimilarShipment(row, receipt))
@@ -64,9 +64,20 @@ export async function addNamedShipments(receipts) {
   }));
 }
 
-/** The check digits of a code exclude a typo, so its receipt belongs to no other shipment. @param {Handoff} receipt @param {Handoff} handoff */
+/** Adds the paper number of its own dispatch to each early receipt with a code whose goods equal a line of `handoffs`. @param {Handoff[]} receipts @param {Handoff[]} handoffs @returns {Promise<Handoff[]>} */
+function addDispatchNumbers(receipts, handoffs) {
+  const addNumber = async (/** @type {Handoff} */ receipt) =>
+    CODE_PATTERN.test(receipt.handoff) &&
+    handoffs.some((row) => row.waybill && row.handoff !== receipt.handoff && countDifferences(row, receipt) === 0)
+      ? { ...receipt, waybill: await findPaperNumber(receipt.handoff, await readCard(receipt.from, receipt.item)) }
+      : receipt;
+  return Promise.all(receipts.map(addNumber));
+}
+
+/** The check digits of a code exclude a typo, so its receipt belongs to another shipment only if that repeats its paper number. @param {Handoff} receipt @param {Handoff} handoff */
 export function isStrayReceipt(receipt, handoff) {
-  if (CODE_PATTERN.test(receipt.handoff) && receipt.handoff !== handoff.handoff) return false;
+  const isReplaced = receipt.waybill && hasSameNumber(receipt, handoff);
+  if (CODE_PATTERN.test(receipt.handoff) && receipt.handoff !== handoff.handoff && !isReplaced) return false;
   if (receipt.namedShipments?.length && !receipt.namedShipments.includes(handoff.handoff)) return false;
   return isSimilarShipment(receipt, handoff);
 }
@@ -103,7 +114,7 @@ export function listHandoffs({ shipment, waybill, from, to, lines }) {
 export async function checkEarlyReceipts(handoffs, printedLines = handoffs) {
   const isEarlierPart = (/** @type {Handoff} */ row) =>
     [...handoffs, ...printedLines].some((line) => line.handoff === row.handoff && countDifferences(row, line) === 0);
-  const receipt = (await getAllItems("/v1/early-receipts")).find(
+  const receipt = (await addDispatchNumbers(await getAllItems("/v1/early-receipts"), handoffs)).find(
     (row) => !isEarlierPart(row) && handoffs.some((handoff) => isStrayReceipt(row, handoff)),
   );
   if (!receipt) return undefined;
@@ -126,10 +137,14 @@ export async function checkOpenHandoffs(receipt) {
   return `${describeShipment(handoffs[0])} is in the list. If these are the same goods, cancel and accept that handoff, or they count twice.`;
 }
 
+/** Returns no lines if the node lacks the card. @param {string} site @param {string} item @returns {Promise<CardLine[]>} */
+function readCard(site, item) {
+  return getAllItems("/v1/stock-card", { site, item }).catch(() => []);
+}
+
 /** Returns the lines of a card that are not reversed, or none if the device cannot read it. @param {string} site @param {string} item */
 async function readCardLines(site, item) {
-  /** @type {CardLine[]} */
-  const card = await getAllItems("/v1/stock-card", { site, item }).catch(() => []);
+  const card = await readCard(site, item);
   const reversedIds = new Set(card.map(({ reverses }) => reverses));
   return card.filter(({ id, reverses, amends }) => !reverses && !amends && !reversedIds.has(id));
 }

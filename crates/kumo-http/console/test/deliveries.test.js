@@ -229,3 +229,27 @@ test("the refusal of a repeated receipt names no field of the API", NEWEST_RULES
   await findButton(page, "These are further goods: record them").waitFor();
   assert.doesNotMatch(await page.locator("dialog").innerText(), /additional|precheck|`/);
 });
+
+test("the receipt of a reversed waybill matches the waybill that repeats its number", RULES_6_ONLY, async () => {
+  await openConsole([buildReceive("north", "rice", 100)]);
+  const createCode = async () => (await hub.sendRequest("POST", "/v1/shipment-codes")).shipment;
+  const [firstCode, secondCode] = [await createCode(), await createCode()];
+  const dispatch = buildDispatch({ rice: 10 }, { waybill: "WB-1" });
+  const { id } = await hub.sendRequest("POST", "/v1/operations?wait=confirmed", { ...dispatch, shipment: firstCode });
+  await waitForConvergence();
+  await hub.stop();
+  const lines = [{ item: "rice", expected: 10, quantity: 10 }];
+  device.writeTentative([{ type: "shipment.receive", shipment: firstCode, ...ROUTE, site: "south", lines }]);
+  await device.stop();
+  await hub.start();
+  hub.writeConfirmed([{ type: "entry.reverse", id }]);
+  hub.writeConfirmed([{ ...dispatch, shipment: secondCode }]);
+  await restartDevice();
+  await waitForConvergence();
+  await openTab("Waybills");
+  await fillAndSave(page, `Match with ${firstCode}`, {});
+  await waitForWrite("Match");
+  await waitForConvergence();
+  assert.deepEqual(listRows("south"), ["rice: 10 flagged"]);
+  for (const list of ["shipments", "early-receipts", "losses"]) assert.deepEqual(hub.runCommand([list]).items, []);
+});

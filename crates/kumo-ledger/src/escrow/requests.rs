@@ -46,7 +46,11 @@ pub(crate) fn plan_request(
         && is_missing(site, &sites)
         && list_stock_sites(rows)?.contains(site)
     {
-        return Ok(Some(encode_request(&writer.name, &[site])));
+        sites.insert(0, site);
+        if sites.len() > MAX_REQUESTED_SITE_COUNT {
+            sites.remove(1);
+        }
+        return Ok(Some(encode_request(&writer.name, &sites)));
     }
     let operations = decode_operations(refused_entry).unwrap_or_default();
     let refused_site = operations
