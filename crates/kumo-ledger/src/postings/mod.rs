@@ -135,11 +135,18 @@ impl IndexRequest<'_> {
         &self,
         mut read: impl FnMut(&PostingIndex<'_>) -> Result<T, ViewError>,
     ) -> Result<T, ViewError> {
+        let (all_keys, mut replayed_keys) = (encode_key_range(&[]), &self.keys);
         loop {
             let mut index = self.create_index(directory::open_runs(self.data_directory));
-            let result = index
-                .append_remaining_entries(self.cancellation)
-                .and_then(|()| read(&index));
+            index.keys = replayed_keys.clone();
+            let result = index.append_remaining_entries(self.cancellation);
+            // Only a replay of some sites reads rows that the view may have collected.
+            if matches!(result, Err(ViewError::Pruned(_))) && *replayed_keys != all_keys {
+                replayed_keys = &all_keys;
+                continue;
+            }
+            index.keys = self.keys.clone();
+            let result = result.and_then(|()| read(&index));
             if result.is_ok() || !index.runs.iter().any(|run| run.is_deleted.get()) {
                 return result;
             }

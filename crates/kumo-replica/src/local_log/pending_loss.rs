@@ -262,8 +262,11 @@ pub(crate) fn acknowledge_losses(
     readiness: &mut Readiness,
 ) -> Result<(), StoreError> {
     if !storage.list_losses().is_empty() {
-        let record = publish_loss_end(view, storage.checkpoint_count());
-        storage.change_records(vec![record, LossKind::Restore.build_record()])?;
+        // A node without a chain records the end of its loss once it has recovered.
+        let end_record =
+            (storage.has_chain()).then(|| publish_loss_end(view, storage.checkpoint_count()));
+        let records = (end_record.into_iter()).chain([LossKind::Restore.build_record()]);
+        storage.change_records(records.collect())?;
         readiness.pending_loss = Some(LossKind::Restore);
     }
     storage.acknowledge_losses()
