@@ -3,6 +3,7 @@
 mod acknowledgments;
 mod parts;
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -82,6 +83,26 @@ struct Transit {
     source: String,
     /// The positions between the dispatch and the next one of its name, if there is one.
     trip_positions: Option<Range<u64>>,
+    /// The positions at which the source has received goods of the line under that name.
+    return_positions: Vec<u64>,
+}
+
+impl Transit {
+    /// Returns the lines of the trip in `card` that have `lot` and one of `types`, and are not reversed.
+    fn list_lines<'a>(&self, card: &'a [CardLine], lot: &str, types: &[&str]) -> Vec<&'a CardLine> {
+        let is_selected = |line: &&CardLine| {
+            types.contains(&&*line.operation_type)
+                && line.shipment.as_ref() == Some(&self.shipment)
+                && line.lot == lot
+                && (self.trip_positions.as_ref())
+                    .is_none_or(|positions| positions.contains(&line.position))
+        };
+        let reversed_ids =
+            BTreeSet::from_iter(card.iter().filter_map(|line| line.reverses.as_ref()));
+        (card.iter().filter(is_selected))
+            .filter(|line| !reversed_ids.contains(&line.origin.id))
+            .collect()
+    }
 }
 
 fn convert_name(name: &[u8]) -> String {
@@ -170,6 +191,7 @@ impl Amendment {
                 destination: convert_name(shipment.to),
                 source: convert_name(shipment.from),
                 trip_positions: None,
+                return_positions: Vec::new(),
             });
         }
         amendment.set_max_expected(reader, &movement, request)?;
@@ -213,29 +235,33 @@ impl Amendment {
         Ok(())
     }
 
-    /// Returns the site and item of the card for [`Self::select_trip`], if the entry is a dispatch whose name can be reused.
-    pub fn find_dispatch_card(&self) -> Option<[String; 2]> {
+    /// Returns the site and item of the card for [`Self::select_trip`], if the entry is a dispatch whose name can be
+    /// reused, or whose amendment to `quantity` includes a receipt.
+    pub fn find_dispatch_card(&self, quantity: u64) -> Option<[String; 2]> {
         let transit = (self.transit.as_ref())
-            .filter(|transit| !kumo_ledger::names::names_one_trip(transit.shipment.as_bytes()))?;
+            .filter(|transit| !kumo_ledger::names::names_one_trip(transit.shipment.as_bytes()))
+            .or_else(|| self.find_received_transit(quantity))?;
         Some([transit.source.clone(), self.item.clone()])
     }
 
-    /// Ignores the later trips of the dispatch's name that `card` has. A name is reused only once nothing is in transit.
+    /// Finds the returns and the later trips of the dispatch's name that `card` has. A name is reused only once nothing
+    /// is in transit.
     pub fn select_trip(&mut self, card: &[CardLine]) {
         let (id, Some(transit)) = (self.id.to_string(), &mut self.transit) else {
             return;
         };
-        let mut dispatches = card.iter().filter(|line| {
-            DISPATCH_TYPES.contains(&&*line.operation_type)
-                && line.shipment.as_ref() == Some(&transit.shipment)
-                && line.lot == self.lot
-                && (card.iter()).all(|other| other.reverses.as_ref() != Some(&line.origin.id))
-        });
+        let mut dispatches = transit
+            .list_lines(card, &self.lot, &DISPATCH_TYPES)
+            .into_iter();
         if let Some(own) = dispatches.find(|line| line.origin.id == id)
             && let Some(next) = dispatches.find(|line| line.origin.id != id)
         {
             (transit.quantity, transit.trip_positions) = (0, Some(own.position..next.position));
         }
+        transit.return_positions = (transit.list_lines(card, &self.lot, &RECEIPT_TYPES).iter())
+            .filter(|line| line.other_site.as_ref() == Some(&transit.destination))
+            .map(|line| line.position)
+            .collect();
     }
 
     /// Returns the site and item of the card that has the receipt, if the amendment to `quantity` includes one.
@@ -307,18 +333,18 @@ impl Amendment {
         })
     }
 
-    /// Returns the last receipt of the dispatched line in `card` that is not reversed.
+    /// Returns the last receipt of the dispatched line in `card` that is not reversed, unless a return has followed it.
     pub fn find_receipt_id(&self, card: &[CardLine]) -> Option<EntryId> {
         let transit = self.transit.as_ref()?;
-        let is_receipt = |line: &&CardLine| {
-            RECEIPT_TYPES.contains(&&*line.operation_type)
-                && line.shipment.as_ref() == Some(&transit.shipment)
-                && line.lot == self.lot
-                && (transit.trip_positions.as_ref())
-                    .is_none_or(|positions| positions.contains(&line.position))
-                && (card.iter()).all(|other| other.reverses.as_ref() != Some(&line.origin.id))
-        };
-        card.iter().rfind(is_receipt)?.origin.id.parse().ok()
+        let receipt = transit.list_lines(card, &self.lot, &RECEIPT_TYPES).pop()?;
+        // After a dispatch of the destination, the source receives a trip in the other direction.
+        let end = (transit.list_lines(card, &self.lot, &DISPATCH_TYPES).iter())
+            .map(|line| line.position)
+            .find(|&position| position > receipt.position)
+            .unwrap_or(u64::MAX);
+        let is_returned = (transit.return_positions.iter())
+            .any(|position| (receipt.position..end).contains(position));
+        receipt.origin.id.parse().ok().filter(|_| !is_returned)
     }
 
     fn load_receipt(

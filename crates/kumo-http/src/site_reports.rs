@@ -286,7 +286,7 @@ pub async fn draft_amendment(
         let card = read_card(&state.node, &reader, names).await?;
         (amendment.check_own_card(&card)).map_err(convert_document_error)?;
     }
-    if let Some(names) = amendment.find_dispatch_card() {
+    if let Some(names) = amendment.find_dispatch_card(quantity) {
         amendment.select_trip(&read_card(&state.node, &reader, names).await?);
     }
     let card = match amendment.find_receipt_card(quantity) {

@@ -16,6 +16,7 @@ pub use self::movement::{
     HandoffEnd, Line, Lines, Movement, MovementKind, MovementOptions, ObservedCounts,
     ObservedReceipts, Posting, Shipment,
 };
+pub(crate) use self::observed::ObservedTrips;
 pub use self::observed::{Instance, Observed, ObservedDecisions};
 use crate::rows::{ItemRow, RecountCauses, SiteRow, StockKey};
 
@@ -81,11 +82,6 @@ impl<'a> Operation<'a> {
             .counter
             .is_some_and(|counter| counter % 2 == 0)
             && matches!(&self.action, Action::Move(movement) if movement.source.is_some())
-    }
-
-    /// For a dispatch, returns the hash of the [acceptances that its writer saw](Observed::record_acceptances).
-    pub(crate) fn get_acceptance_hash(&self) -> Option<u64> {
-        (self.observed.counter.map(|counter| counter.div_ceil(2))).filter(|&hash| hash > 0)
     }
 
     /// Returns the shipment's name and the movement, if the operation is a dispatch or an offer.

@@ -35,6 +35,40 @@ pub struct Observed {
 const OVERLAP_OFFSET: u32 = 28;
 /// Set in the `counter` of a receipt whose writer saw an acceptance of one of its lines without the offer.
 const EARLY_ACCEPTANCE_BIT: u64 = 1 << (OVERLAP_OFFSET - 1);
+/// Set in the `counter` of a receipt whose writer saw it leave goods of an increased dispatch in transit.
+const PART_BIT: u64 = 1 << (OVERLAP_OFFSET - 2);
+
+/// What the writer of a dispatch saw of the earlier trips of its name, from rules version 6 on.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) struct ObservedTrips {
+    /// The non-zero hash of the acceptances that have ended its lines.
+    pub acceptance_hash: Option<u64>,
+    /// The [residue](Self::compute_residue) of the number of receipts that may have its item. Only a dispatch of one
+    /// line with a reusable name has it.
+    pub receipt_residue: Option<u64>,
+}
+
+impl ObservedTrips {
+    const RESIDUE_BITS: u32 = 6;
+
+    /// Returns a non-zero value that fits in one byte of the `counter`.
+    pub(crate) fn compute_residue(receipt_count: u64) -> u64 {
+        1 + receipt_count % ((1 << Self::RESIDUE_BITS) - 1)
+    }
+
+    pub(crate) fn from_observed(observed: &Observed) -> Self {
+        let value = observed.counter.unwrap_or(0).div_ceil(2);
+        let [acceptance_hash, receipt_residue] = [
+            value >> Self::RESIDUE_BITS,
+            value % (1 << Self::RESIDUE_BITS),
+        ]
+        .map(|part| (part > 0).then_some(part));
+        Self {
+            acceptance_hash,
+            receipt_residue,
+        }
+    }
+}
 
 impl Observed {
     /// From rules version 6 on, a movement records this cause if it may repeat an earlier attempt that its node does not
@@ -44,7 +78,7 @@ impl Observed {
     /// For a receipt, returns the number of earlier receipts of its shipment.
     #[inline]
     pub(crate) fn get_receipt_count(&self) -> u64 {
-        self.counter.unwrap_or(0) % EARLY_ACCEPTANCE_BIT
+        self.counter.unwrap_or(0) % PART_BIT
     }
 
     /// For a receipt, returns whether it has the [`EARLY_ACCEPTANCE_BIT`].
@@ -57,13 +91,26 @@ impl Observed {
         self.counter = Some(self.counter.unwrap_or(1 << OVERLAP_OFFSET) | EARLY_ACCEPTANCE_BIT);
     }
 
-    /// For a dispatch, records the non-zero `hash` of the acceptances that its writer saw end its lines. The `counter`
-    /// becomes odd, or even for a [prompt claim](Operation::is_prompt_claim).
-    pub(crate) fn record_acceptances(&mut self, hash: u64) {
-        self.counter = Some(2 * hash - u64::from(self.counter.is_none()));
+    /// For a receipt, returns whether it has the [`PART_BIT`].
+    pub(crate) fn is_part_of_increased_dispatch(&self) -> bool {
+        self.counter.unwrap_or(0) & PART_BIT != 0
     }
 
-    /// Returns how many of those may have one of its items. Rules version 5 does not record that.
+    /// Sets that bit, after [`Self::set_receipt_counts`].
+    pub(crate) fn record_part_of_increased_dispatch(&mut self) {
+        self.counter = Some(self.counter.unwrap_or(1 << OVERLAP_OFFSET) | PART_BIT);
+    }
+
+    /// For a dispatch, records `trips`. The `counter` becomes odd, or even for a [prompt claim](Operation::is_prompt_claim).
+    pub(crate) fn record_trips(&mut self, trips: ObservedTrips) {
+        let value = trips.acceptance_hash.unwrap_or(0) << ObservedTrips::RESIDUE_BITS
+            | trips.receipt_residue.unwrap_or(0);
+        if value > 0 {
+            self.counter = Some(2 * value - u64::from(self.counter.is_none()));
+        }
+    }
+
+    /// For a receipt, returns how many of the earlier receipts may have one of its items. Rules version 5 does not record that.
     pub(crate) fn get_overlap_count(&self) -> Option<u64> {
         self.counter.map_or(Some(0), |counter| {
             (counter >> OVERLAP_OFFSET).checked_sub(1)

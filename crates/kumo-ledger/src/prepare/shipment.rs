@@ -6,9 +6,10 @@ use kumo_ledger_frozen::formats::{self as frozen, Deliveries, Route, RowBuffer};
 use kumo_view::Slot;
 
 use super::Preparer;
+use crate::names::names_one_trip;
 use crate::operation::{
-    Action, Instance, Line, Lines, Movement, MovementKind, Observed, Operation, Posting, Shipment,
-    Target,
+    Action, Instance, Line, Lines, Movement, MovementKind, Observed, ObservedTrips, Operation,
+    Posting, Shipment, Target,
 };
 use crate::reason::{ALREADY_EXISTS, NOT_FOUND, UNKNOWN_SITE};
 use crate::rows::{
@@ -96,9 +97,20 @@ impl Preparer<'_> {
         let acceptances = (movement.transit_postings())
             .filter(|line| row.get_quantity(line) >= 0)
             .filter_map(|line| row.find_record(&line, self.executor.period)?.acceptance);
-        if let Some(hash) = LastAcceptance::combine_hashes(acceptances) {
-            observed.record_acceptances(hash);
-        }
+        let acceptance_hash = LastAcceptance::combine_hashes(acceptances);
+        let is_compared = self.executor.has_rules_6()
+            && movement.lines.len() == 1
+            && (movement.shipment()).is_some_and(|shipment| !names_one_trip(shipment.name));
+        let receipt_residue = is_compared.then(|| {
+            let period = self.executor.period;
+            ObservedTrips::compute_residue(
+                self.executor.count_overlapping_receipts(movement, period),
+            )
+        });
+        observed.record_trips(ObservedTrips {
+            acceptance_hash,
+            receipt_residue,
+        });
         if let Some(shipment) = movement.shipment()
             && self.is_received_code(shipment, &row)
         {
@@ -135,6 +147,9 @@ impl Preparer<'_> {
             };
             if (record.receipt).is_some_and(|previous| previous.missing_offer_count > 0) {
                 observed.record_early_acceptance();
+            }
+            if record.dispatch_increase > 0 && row.get_quantity(&posting) + posting.quantity > 0 {
+                observed.record_part_of_increased_dispatch();
             }
             // Only the end of a handoff has an `instance`. It expects the whole line.
             if record.has_several_dispatches

@@ -33,7 +33,7 @@ const MESSAGES: &[(RecountCauses, &str)] = &[
     ),
     (
         RecountCauses::DECISION,
-        "An entry was corrected or reversed after a count, or on two devices, which may both have entered its replacement.",
+        "An entry was corrected or reversed after a count, or on two devices, which may both have entered its replacement. Or a dispatch was amended without its receipt: check the goods in transit and the losses.",
     ),
     (
         RecountCauses::POSSIBLE_RETRY,

@@ -3,8 +3,13 @@
 use kumo_log::EntryId;
 use serde::{Deserialize, Serialize};
 
+use super::TransitRow;
+
+/// A line keeps this many ended trips.
+const MAX_PREVIOUS_TRIP_COUNT: usize = 16;
+
 /// What may change the loss of a line's receipt. A line that is dispatched once and received whole has none.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct LineRecord {
     /// The [hash](super::TransitLine::hash_names) of its line.
     pub line_hash: u64,
@@ -26,8 +31,14 @@ pub struct LineRecord {
     pub reassigned_quantity: u64,
     /// The last early or short acceptance, also of an earlier trip.
     pub acceptance: Option<LastAcceptance>,
-    /// The trip before the last dispatch, if it has a loss.
-    pub previous_trip: Option<PreviousTrip>,
+    /// What amendments have added to the dispatch of the open goods.
+    pub dispatch_increase: u64,
+    /// Whether the balance is negative after a return or a reduced dispatch, so that the next trip must not absorb it.
+    pub is_overdrawn: bool,
+    /// The last period in which a dispatch covered only a part of the early receipts, which may be those of other trips.
+    pub mixed_period: Option<i64>,
+    /// The ended trips whose receipts differ from their dispatches, oldest first.
+    pub previous_trips: Vec<PreviousTrip>,
 }
 
 /// An acceptance that may belong to another trip of its line.
@@ -61,8 +72,8 @@ impl LastAcceptance {
 /// The state of an ended trip, which the amendments of its entries change instead of the next trip.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct PreviousTrip {
-    /// The entry of the dispatch that has followed it.
-    pub next_dispatch_id: EntryId,
+    /// The period in which the next trip began. It expires like a [`LineRecord`].
+    pub period: i64,
     /// The receipt that has ended it.
     pub receipt: LastReceipt,
     /// As in [`LineRecord`].
@@ -88,8 +99,8 @@ pub struct LastReceipt {
     pub is_acceptance: bool,
     /// The early acceptances of its line that no offer has followed.
     pub missing_offer_count: u64,
-    /// The [stamp](super::TransitRow::stamp) of the row that it was posted to, which identifies its dispatch. It is
-    /// `None` if only an amendment has recorded the receipt, which may then be that of any trip.
+    /// The [stamp](super::TransitRow::stamp) of the row that it was posted to, or of the dispatch that has covered it.
+    /// It is `None` if only an amendment has recorded the receipt, which may then be that of any trip.
     pub row_stamp: Option<u64>,
 }
 
@@ -102,6 +113,16 @@ impl LastReceipt {
     pub(crate) fn compute_loss(&self) -> u64 {
         self.expected.saturating_sub(self.quantity)
     }
+
+    /// Whether an amendment of its dispatch may change what it expects.
+    fn has_difference(&self) -> bool {
+        self.quantity != self.expected || self.stated_expected > Some(self.expected)
+    }
+
+    /// Returns the stamp of its dispatch, if that is known.
+    pub(crate) fn get_dispatch_stamp(&self) -> Option<u64> {
+        TransitRow::convert_to_dispatch_stamp(self.row_stamp?)
+    }
 }
 
 impl LineRecord {
@@ -109,15 +130,55 @@ impl LineRecord {
         self.period < period - 1
     }
 
+    /// Returns the parts that outlast a trip.
+    pub(crate) fn take_earlier_trips(&mut self) -> Self {
+        Self {
+            line_hash: self.line_hash,
+            period: self.period,
+            mixed_period: self.mixed_period,
+            previous_trips: std::mem::take(&mut self.previous_trips),
+            ..Self::default()
+        }
+    }
+
+    /// Adds the trip that `receipt` has ended to `previous_trips`, if an amendment may change that receipt.
+    pub(crate) fn push_previous_trip(&mut self, receipt: LastReceipt, reduction: u64) {
+        if receipt.has_difference() {
+            self.previous_trips.push(PreviousTrip {
+                period: self.period,
+                receipt,
+                reduction,
+                balance: 0,
+            });
+        }
+    }
+
+    /// Keeps at most `max_count` of the `previous_trips`.
+    pub(crate) fn truncate_previous_trips(&mut self, max_count: usize) {
+        let excess_count = self.previous_trips.len().saturating_sub(max_count);
+        self.previous_trips.drain(..excess_count);
+    }
+
+    /// Removes the parts of earlier trips that have expired in the record's period.
+    pub(crate) fn remove_expired_trips(&mut self) {
+        let first_period = self.period - 1;
+        self.mixed_period.take_if(|period| *period < first_period);
+        (self.previous_trips).retain(|trip| trip.period >= first_period);
+    }
+
     /// Returns the parts that later entries need while the line has `balance`, if there are any. With
     /// `is_name_reusable`, another trip may have the line.
     pub(crate) fn trim_record(mut self, balance: i64, is_name_reusable: bool) -> Option<Self> {
         self.has_several_dispatches &= balance > 0;
+        self.is_overdrawn &= balance < 0 && is_name_reusable;
+        if balance <= 0 {
+            self.dispatch_increase = 0;
+        }
+        self.mixed_period.take_if(|_| !is_name_reusable);
+        self.truncate_previous_trips(MAX_PREVIOUS_TRIP_COUNT * usize::from(is_name_reusable));
         let is_needed = match self.receipt {
             Some(receipt) if balance == 0 => {
-                receipt.quantity != receipt.expected
-                    || receipt.missing_offer_count > 0
-                    || receipt.stated_expected > Some(receipt.expected)
+                receipt.has_difference() || receipt.missing_offer_count > 0
             }
             Some(receipt) if balance < 0 => {
                 receipt.ends_line()
@@ -130,19 +191,18 @@ impl LineRecord {
                 self.receipt = None;
                 self.reduction > 0
                     || self.has_several_dispatches
+                    || self.dispatch_increase > 0
                     || (balance > 0 && (self.net_increase > 0 || self.reassigned_quantity > 0))
             }
         };
-        let has_other_trip =
-            is_name_reusable && (self.acceptance.is_some() || self.previous_trip.is_some());
-        match is_needed {
+        let has_other_trip = (is_name_reusable && self.acceptance.is_some())
+            || self.mixed_period.is_some()
+            || !self.previous_trips.is_empty();
+        match is_needed || self.is_overdrawn {
             true => Some(self),
-            false => has_other_trip.then_some(Self {
-                line_hash: self.line_hash,
-                period: self.period,
+            false => has_other_trip.then(|| Self {
                 acceptance: self.acceptance,
-                previous_trip: self.previous_trip,
-                ..Self::default()
+                ..self.take_earlier_trips()
             }),
         }
     }

@@ -17,6 +17,8 @@ const MAX_SERIAL_DIGITS: usize = 6;
 const RECORDS_PREFIX: u8 = 0xff;
 /// Precedes the waybill after an amendment of the dispatch. No UTF-8 text has this byte either.
 const AMENDED_DISPATCH_PREFIX: u8 = 0xfe;
+/// From rules version 6 on, it is set in a stamp that does not identify the dispatch of the row's open lines.
+const UNKNOWN_DISPATCH_BIT: u64 = 1 << 21;
 
 /// The balance of one transit account. A negative one is an **early receipt**.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -65,7 +67,7 @@ impl<'a> TransitLine<'a> {
 /// The transit accounts with one name.
 #[derive(Clone, Default)]
 pub struct TransitRow<'a> {
-    /// Identifies the entry that created the row. It is 0 if the name has a UUID.
+    /// Identifies the entry that created the row, or from rules version 6 on its last dispatch. It is 0 if the name has a UUID.
     pub stamp: u64,
     /// Ascending by [names](TransitLine::names). None has the quantity 0.
     pub lines: Vec<TransitLine<'a>>,
@@ -165,6 +167,18 @@ impl<'a> TransitRow<'a> {
         match row.lines.is_empty() {
             true => RowBuffer::new(),
             false => row.encode(),
+        }
+    }
+
+    /// Returns `stamp` if it is that of a dispatch.
+    pub(crate) fn convert_to_dispatch_stamp(stamp: u64) -> Option<u64> {
+        (stamp != 0 && stamp & UNKNOWN_DISPATCH_BIT == 0).then_some(stamp)
+    }
+
+    /// Records that `stamp` does not identify the dispatch of the open lines.
+    pub(crate) fn mark_unknown_dispatch(&mut self) {
+        if self.stamp != 0 {
+            self.stamp |= UNKNOWN_DISPATCH_BIT;
         }
     }
 

@@ -5,8 +5,9 @@ use kumo_log::{EntryId, codec};
 use super::decision::Repost;
 use super::{Executor, quote_name};
 use crate::operation::{
-    Amendment, Decision, EARLIER_RULES_PERIOD, Movement, MovementKind, MovementOptions, Observed,
-    ObservedDecisions, Operation, Posting, Target, TargetLine,
+    Action, Amendment, Decision, DecisionKind, EARLIER_RULES_PERIOD, Movement, MovementKind,
+    MovementOptions, Observed, ObservedDecisions, Operation, Posting, Target, TargetLine,
+    visit_operations,
 };
 use crate::reason::{NOT_FOUND, VOID_ENTRY_PROBLEM};
 use crate::rows::{AmendedLine, DecisionRow, LineRecord, RecountCauses, TransitLine, WriterPeriod};
@@ -179,6 +180,19 @@ impl Executor<'_> {
         observed.counter.filter(|_| is_forgotten)
     }
 
+    /// Whether the entry amends what a receipt expected. Its writer has then matched an amended dispatch with its receipt.
+    pub(super) fn has_expected_amendment(&mut self) -> bool {
+        *self.has_expected_amendment.get_or_insert_with(|| {
+            let mut is_found = false;
+            let _ = visit_operations(self.bytes, |operation| {
+                is_found |= matches!(&operation.action, Action::Decide(Decision {
+                    kind: DecisionKind::Amend(amendment), ..
+                }) if amendment.expected.is_some());
+            });
+            is_found
+        })
+    }
+
     /// What a receipt expected is no stock, so either end of its shipment may amend that.
     fn check_amendment(&mut self, amendment: &Amendment<'_>, movement: &Movement<'_>) {
         if amendment.quantity.is_some() {
@@ -211,7 +225,7 @@ impl Executor<'_> {
                 quantity: new.quantity - old.quantity,
                 ..old
             });
-            line_records = self.post_transit(slot, shipment.name, None, differences);
+            line_records = self.post_transit(slot, shipment.name, None, None, differences);
             if old.source.is_some() && self.has_rules_6() {
                 self.mark_amended_dispatch(slot);
             }

@@ -11,11 +11,12 @@ use super::Executor;
 use super::decision::Repost;
 use crate::names::names_one_trip;
 use crate::operation::{
-    Amendment, EARLIER_RULES_PERIOD, Line, Lines, Movement, MovementKind, Operation, Shipment,
+    Amendment, EARLIER_RULES_PERIOD, Line, Lines, Movement, MovementKind, Observed, ObservedTrips,
+    Operation, Shipment,
 };
 use crate::rows::{
     AmendedLine, DecisionRow, LastAcceptance, LastReceipt, LineRecord, PreviousTrip, RecountCauses,
-    TransitLine, TransitRow,
+    TransitLine, TransitRow, WriterPeriod,
 };
 use crate::tag;
 
@@ -27,6 +28,48 @@ struct PostedLine<'a> {
     record: LineRecord,
     /// For a decision, the index of the current operation of its target.
     target_index: Option<usize>,
+}
+
+/// Which trip of its line an amended entry belongs to.
+#[derive(Clone, Copy, PartialEq)]
+enum AmendedTrip {
+    /// The last one, or an unknown one.
+    Last,
+    /// The one at this index of [`LineRecord::previous_trips`].
+    Previous(usize),
+    /// An ended one without a record.
+    Unrecorded,
+}
+
+impl PostedLine<'_> {
+    /// Returns the trip of the dispatch that has `stamp`. Without its amendment, the line has `old_balance`, and the row
+    /// the `dispatch_stamp`.
+    fn find_trip(&self, stamp: u64, dispatch_stamp: Option<u64>, old_balance: i64) -> AmendedTrip {
+        let receipt_stamp = (self.record.receipt).and_then(|receipt| receipt.get_dispatch_stamp());
+        if names_one_trip(self.name) || [dispatch_stamp, receipt_stamp].contains(&Some(stamp)) {
+            return AmendedTrip::Last;
+        }
+        let trips = &self.record.previous_trips;
+        match (trips.iter()).rposition(|trip| trip.receipt.row_stamp == Some(stamp)) {
+            Some(index) => AmendedTrip::Previous(index),
+            None if receipt_stamp.is_some() || (dispatch_stamp.is_some() && old_balance > 0) => {
+                AmendedTrip::Unrecorded
+            }
+            None => AmendedTrip::Last,
+        }
+    }
+
+    /// Lets the last receipt expect the balance too, if it is short. Its writer saw it end the line.
+    fn follow_increase(&mut self) {
+        if let Some(receipt) = &mut self.record.receipt
+            && receipt.compute_loss() > 0
+            && !receipt.ends_line()
+        {
+            let expected = receipt.expected.saturating_add_signed(self.balance);
+            receipt.stated_expected = receipt.stated_expected.max(Some(expected));
+            self.record.net_increase = 0;
+        }
+    }
 }
 
 /// Whether `operation` is a `handoff.accept` whose writer saw no offer.
@@ -52,34 +95,47 @@ impl Executor<'_> {
             true => self.read_transit(slot).stamp,
             false => 0,
         };
-        let records = self.post_transit(slot, name, waybill, postings);
-        if let Some(waybill) = waybill.filter(|&waybill| waybill != name && self.has_rules_6()) {
+        let (id, target_index) = repost.map_or((self.context.id, self.target_index), |repost| {
+            (repost.target_id, repost.target_index)
+        });
+        let writer_period = repost.map_or(self.writer_period, |repost| repost.writer_period);
+        let is_dispatch = matches!(movement.kind, MovementKind::Dispatch(_));
+        let is_return = (movement.shipment())
+            .is_some_and(|shipment| movement.destination == Some(shipment.from));
+        // After such a movement, an early receipt needs a record.
+        let checks_balance = is_return || (is_dispatch && self.transaction.get(slot).is_some());
+        let records = self.post_transit(slot, name, is_dispatch.then_some(id), waybill, postings);
+        if !self.has_rules_6() {
+            return;
+        }
+        if is_dispatch {
+            self.check_missed_receipts(slot, movement, &operation.observed, writer_period);
+        }
+        if let Some(waybill) = waybill.filter(|&waybill| waybill != name) {
             self.record_paper_number(waybill, movement);
         }
         let is_routine = records.is_empty()
             && repost.is_none()
             && !is_early_acceptance(operation)
-            && !has_difference;
-        if is_routine || !self.has_rules_6() {
+            && !has_difference
+            && !(checks_balance
+                && (self.read_transit(slot).lines.iter()).any(|line| line.quantity < 0));
+        if is_routine {
             return;
         }
-        let (id, target_index) = repost.map_or((self.context.id, self.target_index), |repost| {
-            (repost.target_id, repost.target_index)
-        });
-        let writer_period = repost.map_or(self.writer_period, |repost| repost.writer_period);
         let ends_line = is_early_acceptance(operation)
             && !movement.options.is_additional
             && writer_period.period != EARLIER_RULES_PERIOD
             // An amendment of the conflict has stated what it expected.
             && (repost.is_none() || !self.is_operation_amended(id, target_index));
         let decided_index = repost.map(|repost| repost.target_index);
-        let is_dispatch = matches!(movement.kind, MovementKind::Dispatch(_));
         let acceptances = movement.transit_postings().filter_map(|posting| {
             let line_hash = posting.hash_names();
             (records.iter().find(|record| record.line_hash == line_hash))?.acceptance
         });
         let has_missed_acceptance = is_dispatch
-            && LastAcceptance::combine_hashes(acceptances) != operation.get_acceptance_hash();
+            && LastAcceptance::combine_hashes(acceptances)
+                != ObservedTrips::from_observed(&operation.observed).acceptance_hash;
         self.update_line_records(
             slot,
             movement,
@@ -89,6 +145,7 @@ impl Executor<'_> {
                 if is_dispatch {
                     return this.record_dispatch(line, id, has_missed_acceptance);
                 }
+                line.record.is_overdrawn |= is_return;
                 line.record.has_corrected_part |=
                     repost.is_some() && line.balance < line.posting.quantity;
                 let Line {
@@ -104,9 +161,34 @@ impl Executor<'_> {
                     missing_offer_count: 0,
                     row_stamp: Some(row_stamp),
                 };
-                this.record_receipt(line, receipt, operation.observed.follows_early_acceptance());
+                this.record_receipt(line, receipt, &operation.observed);
             },
         );
+    }
+
+    /// Flags the destination of the posted `dispatch` if its writer has missed a receipt of its item that has taken the
+    /// goods of another dispatch. Both trips were open at once, so that may be its own receipt.
+    fn check_missed_receipts(
+        &mut self,
+        slot: Slot,
+        dispatch: &Movement<'_>,
+        observed: &Observed,
+        writer_period: WriterPeriod,
+    ) {
+        let Some(residue) = ObservedTrips::from_observed(observed).receipt_residue else {
+            return;
+        };
+        let first_period = writer_period.period.max(self.period - 1);
+        let receipt_count = self.count_overlapping_receipts(dispatch, first_period);
+        let has_missed_receipt = receipt_count > 0
+            && (writer_period.is_outdated
+                || ObservedTrips::compute_residue(receipt_count) != residue);
+        if has_missed_receipt
+            && let Some(posting) = dispatch.transit_postings().next()
+            && self.read_transit(slot).get_quantity(&posting) == posting.quantity
+        {
+            self.flag_stock(posting.stock_keys()[1], RecountCauses::STRAY_RECEIPT);
+        }
     }
 
     /// Negates the transit of `operation`, which is `movement`. The acceptance of a void offer is an early receipt again.
@@ -122,28 +204,28 @@ impl Executor<'_> {
             quantity: repost.sign * line.quantity,
             ..line
         });
-        let records = self.post_transit(slot, name, operation.find_waybill(), postings);
-        if records.is_empty() || repost.sign == 0 {
+        let records = self.post_transit(slot, name, None, operation.find_waybill(), postings);
+        let is_dispatch = matches!(movement.kind, MovementKind::Dispatch(_));
+        if repost.sign == 0 || !self.has_rules_6() || (records.is_empty() && !is_dispatch) {
             return;
         }
-        let is_dispatch = matches!(movement.kind, MovementKind::Dispatch(_));
         self.update_line_records(
             slot,
             movement,
             &records,
             Some(repost.target_index),
             &mut |this, _, line| {
-                let record = std::mem::take(&mut line.record);
-                if !is_dispatch {
-                    line.record = LineRecord {
-                        receipt: None,
-                        acceptance: None,
-                        previous_trip: None,
-                        has_corrected_part: false,
-                        ..record
-                    };
+                let receipt = line.record.receipt;
+                match is_dispatch {
+                    true => {
+                        line.record = line.record.take_earlier_trips();
+                        let source = this.find_stock(line.posting.stock_keys()[0]);
+                        line.record.is_overdrawn = source.may_have_stray_receipt;
+                    }
+                    false => line.record.has_corrected_part = false,
                 }
-                let acceptance = (record.receipt)
+                (line.record.previous_trips).retain(|trip| trip.receipt.id != repost.target_id);
+                let acceptance = receipt
                     .filter(|receipt| is_dispatch && receipt.ends_line() && line.balance < 0);
                 line.record.acceptance =
                     acceptance.map(|receipt| LastAcceptance::new(receipt.id, false));
@@ -187,8 +269,10 @@ impl Executor<'_> {
         [old, new]: [&Movement<'_>; 2],
         records: &[LineRecord],
     ) {
-        let shipment = new.shipment().filter(|_| self.has_rules_6());
-        let Some((slot, _)) = shipment.and_then(|shipment| self.copy_transit(shipment.name)) else {
+        let Some(Shipment { name, .. }) = new.shipment().filter(|_| self.has_rules_6()) else {
+            return;
+        };
+        let Some((slot, _)) = self.copy_transit(name) else {
             return;
         };
         let Line {
@@ -210,6 +294,8 @@ impl Executor<'_> {
             missing_offer_count: 0,
             row_stamp: None,
         };
+        let stamp = compute_row_stamp(name, id);
+        let dispatch_stamp = TransitRow::convert_to_dispatch_stamp(self.read_transit(slot).stamp);
         let is_target = |receipt: &LastReceipt| (receipt.id, receipt.indexes) == (id, indexes);
         let amend_line = |this: &mut Self, line: &mut PostedLine<'_>| {
             let record = &mut line.record;
@@ -218,12 +304,17 @@ impl Executor<'_> {
                     record.original_quantity = old_line.quantity;
                 }
                 record.reduction = record.reduction.saturating_add_signed(-change);
-                let stamp = Some(compute_row_stamp(line.name, id));
-                if record
-                    .receipt
-                    .is_none_or(|receipt| receipt.row_stamp == stamp)
-                {
+                let is_own = |receipt: LastReceipt| match names_one_trip(line.name) {
+                    true => receipt.row_stamp.is_some(),
+                    false => receipt.row_stamp == Some(stamp),
+                };
+                if record.receipt.is_none_or(is_own) {
                     record.net_increase = record.net_increase.saturating_add(change);
+                    record.dispatch_increase =
+                        record.dispatch_increase.saturating_add_signed(change);
+                    if (1..=change).contains(&line.balance) {
+                        line.follow_increase();
+                    }
                 }
                 return this.settle_line(line);
             }
@@ -240,6 +331,14 @@ impl Executor<'_> {
                 }
                 if has_later_part && change != 0 && line.balance == change {
                     return this.settle_line(line);
+                }
+                if let Some(receipt) = record.receipt
+                    && !is_part
+                    && !is_target(&receipt)
+                    && receipt.get_dispatch_stamp().is_some()
+                    && [0, change].contains(&line.balance)
+                {
+                    record.push_previous_trip(receipt, record.reduction);
                 }
                 let row_stamp = record
                     .receipt
@@ -263,37 +362,78 @@ impl Executor<'_> {
             records,
             Some(indexes[0]),
             &mut |this, _, line| {
-                let trip = line.record.previous_trip.filter(|trip| match is_dispatch {
-                    true => {
-                        trip.next_dispatch_id != id
-                            && trip.receipt.row_stamp == Some(compute_row_stamp(line.name, id))
+                let old_balance = line.balance - change;
+                let trip = match is_dispatch {
+                    true => line.find_trip(stamp, dispatch_stamp, old_balance),
+                    false => (line.record.previous_trips.iter())
+                        .rposition(|trip| is_target(&trip.receipt))
+                        .map_or(AmendedTrip::Last, AmendedTrip::Previous),
+                };
+                let has_remainder = match trip {
+                    // The early receipt was a further part of that trip.
+                    _ if is_dispatch
+                        && trip != AmendedTrip::Last
+                        && change > 0
+                        && line.balance == 0 =>
+                    {
+                        false
                     }
-                    false => is_target(&trip.receipt),
-                });
-                let Some(trip) = trip else {
-                    return amend_line(this, line);
+                    AmendedTrip::Unrecorded => true,
+                    AmendedTrip::Previous(index) => {
+                        this.amend_previous_trip(line, index, change, &amend_line) != 0
+                    }
+                    AmendedTrip::Last => {
+                        amend_line(this, line);
+                        line.record.is_overdrawn |= is_dispatch && line.balance < old_balance;
+                        match old_balance {
+                            ..=0 => old_line.quantity > 0 && line.balance > 0,
+                            // Nothing shows whether the open goods are those of this dispatch.
+                            _ => {
+                                dispatch_stamp.is_none()
+                                    && !names_one_trip(name)
+                                    && old_balance != old_line.quantity as i64
+                                    && this.count_overlapping_receipts(new, this.period - 1) > 1
+                            }
+                        }
+                    }
                 };
-                let balance = trip.balance.saturating_add(change);
-                let record = LineRecord {
-                    receipt: Some(trip.receipt),
-                    reduction: trip.reduction,
-                    ..LineRecord::default()
-                };
-                let mut trip_line = PostedLine {
-                    balance,
-                    record,
-                    ..*line
-                };
-                amend_line(this, &mut trip_line);
-                line.balance += trip_line.balance - balance;
-                line.record.previous_trip = Some(PreviousTrip {
-                    receipt: trip_line.record.receipt.unwrap_or(trip.receipt),
-                    reduction: trip_line.record.reduction,
-                    balance: trip_line.balance,
-                    ..trip
-                });
+                if is_dispatch && change != 0 && has_remainder && !this.has_expected_amendment() {
+                    this.flag_unsettled_line(line);
+                }
             },
         );
+    }
+
+    /// Calls `amend_line` with the previous trip at `index` of `line`, to whose balance an amendment has added `change`.
+    /// Returns that trip's balance.
+    fn amend_previous_trip(
+        &mut self,
+        line: &mut PostedLine<'_>,
+        index: usize,
+        change: i64,
+        amend_line: &dyn Fn(&mut Self, &mut PostedLine<'_>),
+    ) -> i64 {
+        let trip = line.record.previous_trips[index];
+        let balance = trip.balance.saturating_add(change);
+        let record = LineRecord {
+            receipt: Some(trip.receipt),
+            reduction: trip.reduction,
+            ..LineRecord::default()
+        };
+        let mut trip_line = PostedLine {
+            balance,
+            record,
+            ..*line
+        };
+        amend_line(self, &mut trip_line);
+        line.balance += trip_line.balance - balance;
+        line.record.previous_trips[index] = PreviousTrip {
+            receipt: trip_line.record.receipt.unwrap_or(trip.receipt),
+            reduction: trip_line.record.reduction,
+            balance: trip_line.balance,
+            ..trip
+        };
+        trip_line.balance
     }
 
     fn is_operation_amended(&mut self, id: EntryId, target_index: usize) -> bool {
@@ -323,15 +463,17 @@ impl Executor<'_> {
             let record = old_records
                 .iter()
                 .find(|record| record.line_hash == line_hash);
+            let mut record = LineRecord {
+                line_hash,
+                period,
+                ..record.cloned().unwrap_or_default()
+            };
+            record.remove_expired_trips();
             lines.push(PostedLine {
                 name,
                 posting,
                 balance: row.get_quantity(&posting),
-                record: LineRecord {
-                    line_hash,
-                    period,
-                    ..record.copied().unwrap_or_default()
-                },
+                record,
                 target_index,
             });
         }
@@ -357,6 +499,10 @@ impl Executor<'_> {
         (row.records).retain(|record| !records.contains_key(&record.line_hash));
         row.records.extend(records.into_values().flatten());
         row.records.truncate(crate::MAX_LIST_LENGTH);
+        let max_trip_count = crate::MAX_LIST_LENGTH / row.records.len().max(1);
+        for record in &mut row.records {
+            record.truncate_previous_trips(max_trip_count);
+        }
         self.write_transit(slot, name, row);
     }
 
@@ -371,7 +517,9 @@ impl Executor<'_> {
             line.balance - line.posting.quantity,
             line.posting.quantity as u64,
         );
-        let record = std::mem::take(&mut line.record);
+        let mut record = std::mem::take(&mut line.record);
+        line.record = record.take_earlier_trips();
+        line.record.is_overdrawn = record.is_overdrawn;
         line.record.acceptance = record.acceptance.map(|acceptance| LastAcceptance {
             has_dispatch: true,
             ..acceptance
@@ -387,34 +535,46 @@ impl Executor<'_> {
                 if receipt.missing_offer_count > 0 || (old_balance < 0 && !receipt.ends_line()) =>
             {
                 receipt.missing_offer_count = receipt.missing_offer_count.saturating_sub(1);
+                if receipt.row_stamp.is_some() {
+                    receipt.row_stamp = Some(compute_row_stamp(line.name, id));
+                }
                 line.record.receipt = Some(receipt);
+                if receipt.ends_line() && line.balance > 0 && record.mixed_period.is_some() {
+                    self.flag_stock(line.posting.stock_keys()[1], RecountCauses::STRAY_RECEIPT);
+                }
                 self.settle_line(line);
             }
-            Some(mut receipt) if receipt.compute_loss() > 0 => {
-                if is_ambiguous && receipt.is_acceptance && quantity == receipt.quantity {
-                    self.amend_expected(line, &mut receipt, quantity);
-                } else if old_balance == 0 {
-                    line.record.previous_trip = Some(PreviousTrip {
-                        next_dispatch_id: id,
-                        receipt,
-                        reduction: record.reduction,
-                        balance: 0,
-                    });
-                }
+            Some(mut receipt)
+                if is_ambiguous
+                    && receipt.is_acceptance
+                    && receipt.compute_loss() > 0
+                    && quantity == receipt.quantity =>
+            {
+                self.amend_expected(line, &mut receipt, quantity);
+            }
+            Some(receipt) if old_balance == 0 => {
+                line.record.push_previous_trip(receipt, record.reduction)
             }
             _ => {}
+        }
+        if line.balance < 0 && !record.receipt.is_some_and(|receipt| receipt.ends_line()) {
+            line.record.mixed_period = Some(self.period);
+        }
+        // It has absorbed what remained of another trip.
+        if record.is_overdrawn && line.balance > 0 {
+            self.flag_unsettled_line(line);
         }
         if is_ambiguous && (line.balance > 0 || line.record.receipt.is_none()) {
             self.flag_stock(line.posting.stock_keys()[1], RecountCauses::STRAY_RECEIPT);
         }
     }
 
-    /// `follows_early_acceptance` is set if the writer of `receipt` saw an acceptance of its line without the offer.
+    /// `observed` is what the writer of `receipt` has recorded.
     fn record_receipt(
         &mut self,
         line: &mut PostedLine<'_>,
         mut receipt: LastReceipt,
-        follows_early_acceptance: bool,
+        observed: &Observed,
     ) {
         let old_balance = line.balance - line.posting.quantity;
         let mut missing_offer_count = (old_balance <= 0).then_some(0);
@@ -425,10 +585,29 @@ impl Executor<'_> {
             // Had the offer been ordered last, `previous` would not have ended the line.
             let is_further_part =
                 receipt.ends_line() || receipt.expected <= previous.compute_loss();
-            if follows_early_acceptance && is_further_part && previous.compute_loss() > 0 {
+            if observed.follows_early_acceptance() && is_further_part && previous.compute_loss() > 0
+            {
                 let quantity = previous.quantity;
                 self.amend_expected(line, &mut previous, quantity);
+                line.record.receipt = Some(previous);
             }
+        }
+        let ended_receipt = line.record.receipt.filter(|_| old_balance == 0);
+        if let Some(previous) = ended_receipt.filter(|last| last.get_dispatch_stamp().is_some()) {
+            (line.record).push_previous_trip(previous, line.record.reduction);
+        }
+        // Its node has taken `expected` from an offer that another has replaced.
+        let is_offer_replaced = receipt.is_acceptance
+            && !receipt.ends_line()
+            && line.target_index.is_none()
+            && old_balance > 0
+            && line.balance < 0;
+        if is_offer_replaced {
+            let expected = receipt
+                .quantity
+                .max(old_balance as u64)
+                .min(receipt.expected);
+            self.amend_expected(line, &mut receipt, expected);
         }
         let is_short_acceptance = receipt.is_acceptance && receipt.compute_loss() > 0;
         if receipt.ends_line() || is_short_acceptance {
@@ -442,8 +621,10 @@ impl Executor<'_> {
                         .is_some_and(|acceptance| acceptance.has_dispatch));
             line.record.acceptance = Some(LastAcceptance::new(receipt.id, has_dispatch));
         }
-        if line.record.has_several_dispatches {
-            let may_be_short = receipt.ends_line() && line.balance > 0;
+        let may_be_short = receipt.ends_line() && line.balance > 0;
+        if line.record.has_several_dispatches
+            || (may_be_short && line.record.mixed_period.is_some())
+        {
             receipt.stated_expected = Some(receipt.expected);
             if is_short_acceptance || may_be_short {
                 self.flag_stock(line.posting.stock_keys()[1], RecountCauses::STRAY_RECEIPT);
@@ -453,9 +634,30 @@ impl Executor<'_> {
             receipt.missing_offer_count = missing_offer_count.map_or(0, |count| count + 1);
         }
         line.record.receipt = Some(receipt);
+        let has_missed_increase = !observed.is_part_of_increased_dispatch()
+            && line.balance > 0
+            && line.balance as u64 <= line.record.dispatch_increase;
+        if has_missed_increase {
+            line.follow_increase();
+        }
         self.settle_line(line);
         if line.balance <= 0 {
             line.record.net_increase = 0;
+        } else if has_missed_increase {
+            self.flag_unsettled_line(line);
+        }
+        line.record.is_overdrawn |= ended_receipt.is_none()
+            && old_balance >= 0
+            && line.balance.unsigned_abs() <= line.record.reduction;
+    }
+
+    /// Flags the destination of `line`, whose balance has a remainder of an ended trip. The source is flagged too if goods
+    /// have recently returned to it, since a return copies its quantity from the line.
+    fn flag_unsettled_line(&mut self, line: &PostedLine<'_>) {
+        let [source, destination] = line.posting.stock_keys();
+        self.flag_stock(destination, RecountCauses::DECISION);
+        if self.find_stock(source).may_have_stray_receipt {
+            self.flag_stock(source, RecountCauses::DECISION);
         }
     }
 

@@ -101,6 +101,8 @@ pub struct Executor<'a> {
     /// The index of the next declared key, unless the current operation has declared none.
     next_slot: Option<usize>,
     policy_counts: Option<PolicyCounts>,
+    /// Caches [`Self::has_expected_amendment`].
+    has_expected_amendment: Option<bool>,
     /// The bytes of the values, transit rows and conflicts that the entry has read.
     read_bytes: usize,
     reason: Option<Reason>,
@@ -144,6 +146,7 @@ impl<'a> Executor<'a> {
             // An entry of an earlier version declares the keys of that version.
             next_slot: (recorded_period != EARLIER_RULES_PERIOD).then_some(0),
             policy_counts: None,
+            has_expected_amendment: None,
             read_bytes: 0,
             reason: None,
             failed_index: 0,

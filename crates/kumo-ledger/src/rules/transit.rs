@@ -1,6 +1,7 @@
 //! The transit postings of shipments.
 
 use kumo_ledger_frozen::formats::{RowBuffer, compute_row_stamp};
+use kumo_log::EntryId;
 use kumo_view::Slot;
 
 use super::{Executor, quote_name};
@@ -116,8 +117,8 @@ impl Executor<'_> {
                 {
                     self.record_paper_number(shipment.name, movement);
                 }
-                self.post_shipment(slot, shipment.name, movement, operation, None);
                 self.mark_return(shipment, movement);
+                self.post_shipment(slot, shipment.name, movement, operation, None);
             }
             let line = movement.lines[0];
             if operation.type_tag == tag::HANDOFF_ACCEPT && line.quantity > line.expected {
@@ -261,6 +262,22 @@ impl Executor<'_> {
             .unwrap_or_default()
     }
 
+    /// Returns how many receipts of the name and destination of `movement` since the start of `first_period` may have
+    /// one of its items.
+    pub(crate) fn count_overlapping_receipts(
+        &mut self,
+        movement: &Movement<'_>,
+        first_period: i64,
+    ) -> u64 {
+        let Some(shipment) = movement.shipment() else {
+            return 0;
+        };
+        let key = ReceiptRow::encode_key(shipment.name, shipment.to);
+        let slot = self.transaction.resolve_key(&key);
+        let items = movement.lines.iter().map(|line| [line.item, line.lot]);
+        (self.read_receipts(slot)).count_overlapping_receipts(items, first_period)
+    }
+
     pub(super) fn read_transit(&mut self, slot: Slot) -> TransitRow<'_> {
         self.transaction
             .get(slot)
@@ -287,11 +304,13 @@ impl Executor<'_> {
         self.read_transit(slot).covers(receipt.transit_postings())
     }
 
-    /// Removes the record of each line that it changes. Returns all records that the row had.
+    /// Removes the record of each line that it changes. Returns all records that the row had. `dispatch_id` is the
+    /// entry of `postings`, if they are a new dispatch.
     pub(super) fn post_transit<'b>(
         &mut self,
         slot: Slot,
         name: &[u8],
+        dispatch_id: Option<EntryId>,
         waybill: Option<&[u8]>,
         postings: impl Iterator<Item = TransitLine<'b>>,
     ) -> Vec<LineRecord> {
@@ -299,6 +318,14 @@ impl Executor<'_> {
         let mut row = TransitRow::decode(&old_value).unwrap_or_default();
         if row.lines.is_empty() {
             row.stamp = compute_row_stamp(name, self.context.id);
+        }
+        match dispatch_id {
+            _ if !self.has_rules_6() => {}
+            Some(id) if row.open_lines().next().is_none() => {
+                row.stamp = compute_row_stamp(name, id)
+            }
+            None if !row.lines.is_empty() => {}
+            _ => row.mark_unknown_dispatch(),
         }
         row.remove_expired_records(self.period);
         let old_records = row.records.clone();
@@ -434,10 +461,11 @@ impl Executor<'_> {
                 )
             });
         }
-        self.post_transit(shipment_slot, shipment, None, lines.iter().copied());
+        self.post_transit(shipment_slot, shipment, None, None, lines.iter().copied());
         self.post_transit(
             receipt_slot,
             receipt,
+            None,
             None,
             lines.iter().map(|line| TransitLine {
                 quantity: -line.quantity,

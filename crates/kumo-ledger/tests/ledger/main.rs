@@ -1,5 +1,6 @@
 //! Tests of the current rules, one module for each kind of operation.
 
+mod amended_trips;
 mod amendments;
 mod counts;
 mod decisions;

@@ -8,20 +8,20 @@ use serde_json::{Value, json};
 use crate::fixture::*;
 use crate::receipts::{build_amendment, build_dispatch, build_receipt};
 
-fn build_acceptance(quantity: u64) -> Value {
+pub fn build_acceptance(quantity: u64) -> Value {
     build_handoff("accept", "S", quantity)
 }
 
-fn build_offer(quantity: u64) -> Value {
+pub fn build_offer(quantity: u64) -> Value {
     build_handoff("offer", "S", quantity)
 }
 
-fn get_accounts(view: &View) -> (Vec<i64>, Option<i64>) {
+pub fn get_accounts(view: &View) -> (Vec<i64>, Option<i64>) {
     (view.list_transit("S"), view.get_loss())
 }
 
 /// Returns the views after each merge of the entries of two writers.
-fn merge_in_each_order(view: &View, first: &[Signed], second: &[Signed]) -> Vec<View> {
+pub fn merge_in_each_order(view: &View, first: &[Signed], second: &[Signed]) -> Vec<View> {
     let mut views = Vec::new();
     for (entries, others) in [(first, second), (second, first)] {
         if let [entry, remaining_entries @ ..] = entries {
@@ -375,8 +375,7 @@ fn late_amendment_of_a_dispatch_changes_only_its_own_trip() {
 }
 
 #[test]
-#[should_panic(expected = "the third trip is reduced")]
-fn known_issue_an_amendment_that_merges_two_trips_later_reduces_the_open_one() {
+fn amendment_that_merges_two_trips_later_changes_only_its_own_trip() {
     let mut view = View::new().with_stock(200);
     let dispatch = view.write("ana", build_dispatch(&[("rice", 100)]));
     let amendment = view.write_offline("cy", build_amendment(&dispatch, 90));
@@ -385,7 +384,8 @@ fn known_issue_an_amendment_that_merges_two_trips_later_reduces_the_open_one() {
     view.write("bo", build_receipt("rice", 20, 20));
     view.write("ana", build_dispatch(&[("rice", 50)]));
     view.merge(&amendment);
-    assert_eq!(view.list_transit("S"), [50], "the third trip is reduced");
+    assert_eq!(get_accounts(&view), (vec![50], None));
+    assert_eq!(view.get_exact_balances(), [40, 110]);
 }
 
 #[test]
@@ -425,8 +425,7 @@ fn early_receipt_that_is_named_by_the_waybill_of_a_received_shipment_flags_its_r
 }
 
 #[test]
-#[should_panic(expected = "the row has no flag")]
-fn known_issue_an_acceptance_that_equals_the_offer_that_it_saw_hides_the_loss_of_another_trip() {
+fn offer_that_missed_a_whole_acceptance_of_another_trip_flags_its_row() {
     let mut view = View::new().with_stock(100);
     let offer = view.write_offline("cy", build_offer(30));
     view.write("ana", build_offer(20));

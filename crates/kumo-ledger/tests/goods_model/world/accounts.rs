@@ -298,10 +298,8 @@ fn an_early_acceptance_that_is_taken_for_a_further_part_is_flagged_by_its_own_of
 }
 
 #[test]
-#[should_panic(expected = "transit:")]
-fn known_issue_an_acceptance_that_saw_the_offer_of_another_trip_leaves_an_early_receipt() {
-    let mut world = World::new(3_022_051_009, None);
-    world.run_history(&Default::default()).unwrap();
+fn an_acceptance_that_saw_the_offer_of_another_trip_leaves_no_early_receipt() {
+    crate::check_seeds([3_022_051_009].into_iter());
 }
 
 #[test]
@@ -310,10 +308,8 @@ fn a_diverted_receipt_that_repeats_a_forgotten_one_flags_its_row() {
 }
 
 #[test]
-#[should_panic(expected = "transit:")]
-fn known_issue_an_early_acceptance_ends_another_of_three_open_trips_without_a_flag() {
-    let mut world = World::new(3_023_041_753, None);
-    world.run_history(&Default::default()).unwrap();
+fn an_early_acceptance_does_not_end_another_of_three_open_trips() {
+    crate::check_seeds([3_023_041_753].into_iter());
 }
 
 #[test]
