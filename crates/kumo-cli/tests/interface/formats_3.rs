@@ -19,7 +19,7 @@ static EXPECTED: LazyLock<Value> = LazyLock::new(|| {
     // The message of the recount reason `decision` has been reworded.
     let json = json.replace(
         "or differently on two devices.",
-        "or on two devices, which may both have entered its replacement.",
+        "or on two devices, which may both have entered its replacement. Or a dispatch was amended without its receipt: check the goods in transit and the losses.",
     );
     serde_json::from_str(&json).unwrap()
 });
