@@ -34,7 +34,7 @@ const MERGE_END_INTERVAL: Duration = Duration::from_millis(1500);
 const GAP_RETRY_INTERVAL: Duration = Duration::from_secs(30);
 /// After more new entries, reading the whole stock table is faster than reading their rows.
 const MAX_OBSERVED_ENTRIES: u64 = 1 << 17;
-/// The table does not show a flag that a count before the last has cleared, so this many entries are then searched for counts.
+/// The table does not show which counts no leader has replayed, so this many entries are then searched for counts.
 const RECENT_ENTRY_COUNT: u64 = 1 << 12;
 
 /// The postings of a row take at most about 45 MB. Beyond that, those with the same order and quantity are summed.
@@ -150,10 +150,14 @@ impl StockReconciler {
             .scan(&[table], Some(&[table + 1]), &mut |key, value| {
                 if let Ok(row) = StockRow::decode(value)
                     // Such a count may have cleared a flag before its reconcile.
-                    && let is_recounted = has_rules_6 && row.last_count.has_unknown_variance() && row.count_since(row.counts, period - 1) > 0
+                    && let is_recounted = has_rules_6
+                        && (row.last_count.has_unknown_variance() || row.unreconciled_count_total > 0)
+                        && row.count_since(row.counts, period - 1) > 0
                     && (is_recounted || row.causes.contains(RecountCauses::CONCURRENT))
                 {
-                    let new_count_total = usize::from(!row.causes.contains(RecountCauses::CONCURRENT));
+                    let new_count_total = usize::from(row.unreconciled_count_total)
+                        .min(variances::MAX_DIVIDED_COUNTS)
+                        .max(usize::from(!row.causes.contains(RecountCauses::CONCURRENT)));
                     self.rows.extend(old_rows.remove_entry(key));
                     self.observe_row(key, &row, new_count_total, period, now);
                 }

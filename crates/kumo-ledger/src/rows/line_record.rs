@@ -97,6 +97,8 @@ pub struct LastReceipt {
     pub stated_expected: Option<u64>,
     /// Whether it is a `handoff.accept`, whose client does not give `expected`.
     pub is_acceptance: bool,
+    /// Whether it has returned the goods to the source. Its quantity may then be copied from the line.
+    pub is_return: bool,
     /// The early acceptances of its line that no offer has followed.
     pub missing_offer_count: u64,
     /// The [stamp](super::TransitRow::stamp) of the row that it was posted to, or of the dispatch that has covered it.
@@ -178,7 +180,7 @@ impl LineRecord {
         self.truncate_previous_trips(MAX_PREVIOUS_TRIP_COUNT * usize::from(is_name_reusable));
         let is_needed = match self.receipt {
             Some(receipt) if balance == 0 => {
-                receipt.has_difference() || receipt.missing_offer_count > 0
+                receipt.has_difference() || receipt.missing_offer_count > 0 || receipt.is_return
             }
             Some(receipt) if balance < 0 => {
                 receipt.ends_line()

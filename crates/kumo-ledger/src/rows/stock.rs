@@ -11,6 +11,8 @@ const COUNT_PERIOD_OFFSET: i64 = 2;
 /// The layout of [`StockRow::compute_instance`].
 const INSTANCE_HASH_BITS: u32 = 28;
 const INSTANCE_CHECK_OFFSET: u32 = INSTANCE_HASH_BITS + u16::BITS;
+/// The position of [`StockRow::unreconciled_count_total`] in the integer that has the causes.
+const UNRECONCILED_TOTAL_OFFSET: u32 = u16::BITS;
 
 bitflags::bitflags! {
     /// Why a stock row needs a recount.
@@ -110,6 +112,9 @@ pub struct StockRow {
     /// Whether a shipment from or to the row has recently returned, or had an early receipt beside open lines.
     pub may_have_stray_receipt: bool,
     pub(crate) last_count: LastCount,
+    /// From rules version 6 on, the counts since the last reconcile, from the first that has cleared
+    /// [`RecountCauses::CONCURRENT`] on. Their variances may need a reconcile.
+    pub(crate) unreconciled_count_total: u8,
     /// The id of the last entry that added a cause. The log is text, which the row codec stores in a dictionary.
     flag_log: [u8; 32],
     flag_index: u64,
@@ -144,6 +149,7 @@ impl StockRow {
             reserved: integers[9],
             flags: get_counter(10, 11),
             causes: RecountCauses::from_bits_retain(integers[12] as u16),
+            unreconciled_count_total: (integers[12] >> UNRECONCILED_TOTAL_OFFSET) as u8,
             early_receipt_count: integers[14] >> 2,
             has_rejected_inflow: integers[14] & 2 != 0,
             may_have_stray_receipt: integers[14] & 1 != 0,
@@ -168,7 +174,8 @@ impl StockRow {
             self.reserved,
             self.flags.current,
             self.flags.previous,
-            self.causes.bits().into(),
+            u64::from(self.unreconciled_count_total) << UNRECONCILED_TOTAL_OFFSET
+                | u64::from(self.causes.bits()),
             self.shortfall(),
             self.early_receipt_count << 2
                 | u64::from(self.has_rejected_inflow) << 1
@@ -328,6 +335,7 @@ impl StockRow {
             }
             if self.count_period < period - 1 {
                 self.last_count.set_variance(0);
+                self.unreconciled_count_total = 0;
             }
             self.may_have_stray_receipt &= period_count == 1 || self.early_receipt_count > 0;
         }

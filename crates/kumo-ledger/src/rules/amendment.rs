@@ -121,6 +121,14 @@ impl Executor<'_> {
                     }
                 });
             }
+            // For a line of 0, no writer has checked that the row has a count which can include it.
+            if is_valid
+                && self.has_rules_6()
+                && old_posting.nominal_delta == 0
+                && new_posting.delta != new_posting.nominal_delta
+            {
+                self.flag_stock(difference.key, RecountCauses::DECISION);
+            }
             if difference.nominal_delta != 0 {
                 self.check_repost_order(&[old_posting, new_posting], &old, operation, repost);
             }

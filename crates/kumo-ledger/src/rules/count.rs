@@ -42,6 +42,7 @@ impl Executor<'_> {
             .occurred_at
             .map(|time| time.min(recording.recorded_at));
         let previous_count = row.last_count;
+        let was_concurrent = row.causes.contains(RecountCauses::CONCURRENT);
         let mut variance = 0;
         // No balance or reconcile uses any other rejected count, so it includes no movement.
         let is_recorded = !(self.is_rejected() && self.has_rules_6())
@@ -89,6 +90,10 @@ impl Executor<'_> {
             row.last_count.set_variance(variance);
         }
         row.add_causes(causes, self.context.id);
+        let has_cleared_flag = was_concurrent && !row.causes.contains(RecountCauses::CONCURRENT);
+        if self.has_rules_6() && (has_cleared_flag || row.unreconciled_count_total > 0) {
+            row.unreconciled_count_total = row.unreconciled_count_total.saturating_add(1);
+        }
         row.reports.current += 1;
         row.counts.current += 1;
         row.count_period = self.period;
@@ -146,6 +151,7 @@ impl Executor<'_> {
                 }
                 row.balance = this.add_quantity(row.balance, line.delta);
                 this.record_effect(line.stock, [line.delta; 2]);
+                row.unreconciled_count_total = 0;
                 if this.has_rules_6() && row.was_counted() {
                     let earlier_parts = variances
                         .iter()

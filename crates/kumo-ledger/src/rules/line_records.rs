@@ -72,6 +72,11 @@ impl PostedLine<'_> {
     }
 }
 
+/// Whether `movement` is a receipt at the source of its shipment.
+fn is_return(movement: &Movement<'_>) -> bool {
+    (movement.shipment()).is_some_and(|shipment| movement.destination == Some(shipment.from))
+}
+
 /// Whether `operation` is a `handoff.accept` whose writer saw no offer.
 fn is_early_acceptance(operation: &Operation<'_>) -> bool {
     operation.type_tag == tag::HANDOFF_ACCEPT && operation.observed.instance.is_none()
@@ -91,19 +96,17 @@ impl Executor<'_> {
         let (postings, waybill) = (movement.transit_postings(), operation.find_waybill());
         let has_difference = (movement.lines.iter()).any(|line| line.quantity != line.expected);
         // The row loses its stamp with its last line.
-        let row_stamp = match has_difference || is_early_acceptance(operation) {
-            true => self.read_transit(slot).stamp,
-            false => 0,
-        };
+        let row_stamp =
+            match has_difference || is_early_acceptance(operation) || is_return(movement) {
+                true => self.read_transit(slot).stamp,
+                false => 0,
+            };
         let (id, target_index) = repost.map_or((self.context.id, self.target_index), |repost| {
             (repost.target_id, repost.target_index)
         });
         let writer_period = repost.map_or(self.writer_period, |repost| repost.writer_period);
         let is_dispatch = matches!(movement.kind, MovementKind::Dispatch(_));
-        let is_return = (movement.shipment())
-            .is_some_and(|shipment| movement.destination == Some(shipment.from));
-        // After such a movement, an early receipt needs a record.
-        let checks_balance = is_return || (is_dispatch && self.transaction.get(slot).is_some());
+        let may_cover_receipt = is_dispatch && self.transaction.get(slot).is_some();
         let records = self.post_transit(slot, name, is_dispatch.then_some(id), waybill, postings);
         if !self.has_rules_6() {
             return;
@@ -118,7 +121,8 @@ impl Executor<'_> {
             && repost.is_none()
             && !is_early_acceptance(operation)
             && !has_difference
-            && !(checks_balance
+            && !is_return(movement)
+            && !(may_cover_receipt
                 && (self.read_transit(slot).lines.iter()).any(|line| line.quantity < 0));
         if is_routine {
             return;
@@ -145,7 +149,6 @@ impl Executor<'_> {
                 if is_dispatch {
                     return this.record_dispatch(line, id, has_missed_acceptance);
                 }
-                line.record.is_overdrawn |= is_return;
                 line.record.has_corrected_part |=
                     repost.is_some() && line.balance < line.posting.quantity;
                 let Line {
@@ -158,6 +161,7 @@ impl Executor<'_> {
                     expected,
                     stated_expected: (!ends_line).then_some(expected),
                     is_acceptance: operation.type_tag == tag::HANDOFF_ACCEPT,
+                    is_return: is_return(movement),
                     missing_offer_count: 0,
                     row_stamp: Some(row_stamp),
                 };
@@ -291,6 +295,7 @@ impl Executor<'_> {
             expected,
             stated_expected: Some(expected),
             is_acceptance: operation.type_tag == tag::HANDOFF_ACCEPT,
+            is_return: is_return(new),
             missing_offer_count: 0,
             row_stamp: None,
         };
@@ -369,6 +374,14 @@ impl Executor<'_> {
                         .rposition(|trip| is_target(&trip.receipt))
                         .map_or(AmendedTrip::Last, AmendedTrip::Previous),
                 };
+                // The return has taken what this part had left in transit.
+                if !is_dispatch
+                    && trip == AmendedTrip::Last
+                    && quantity != old_line.quantity
+                    && (line.record.receipt).is_some_and(|last| last.is_return && !is_target(&last))
+                {
+                    this.flag_stock(line.posting.stock_keys()[0], RecountCauses::DECISION);
+                }
                 let has_remainder = match trip {
                     // The early receipt was a further part of that trip.
                     _ if is_dispatch
@@ -643,9 +656,12 @@ impl Executor<'_> {
         self.settle_line(line);
         if line.balance <= 0 {
             line.record.net_increase = 0;
-        } else if has_missed_increase {
+        } else if has_missed_increase
+            || (receipt.is_return && line.balance <= line.record.net_increase)
+        {
             self.flag_unsettled_line(line);
         }
+        line.record.is_overdrawn |= receipt.is_return;
         line.record.is_overdrawn |= ended_receipt.is_none()
             && old_balance >= 0
             && line.balance.unsigned_abs() <= line.record.reduction;

@@ -330,7 +330,6 @@ fn a_new_leader_corrects_the_variances_of_a_recount_before_4096_entries() {
 }
 
 #[test]
-#[should_panic(expected = "totals:")]
-fn known_issue_a_new_leader_misses_two_recounts_before_4096_entries() {
+fn a_new_leader_corrects_the_variances_of_two_recounts_before_4096_entries() {
     run_padded_history(24_265, RULES_VERSION, 4100).unwrap();
 }

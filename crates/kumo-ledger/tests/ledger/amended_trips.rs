@@ -1,7 +1,7 @@
 //! An amendment of a dispatch that is concurrent with the end of its trip, and with later trips of its name.
 
 use kumo_ledger::rows::RecountCauses;
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use crate::fixture::*;
 use crate::receipts::{build_amendment, build_dispatch, build_receipt};
@@ -156,4 +156,21 @@ fn dispatch_of_rules_5_sets_no_flag_for_the_receipts_that_it_saw() {
     view.raise_rules();
     assert_eq!(view.merge(&offer), APPLIED);
     assert_eq!(view.get_exact_balances(), [50, 20]);
+}
+
+#[test]
+fn return_that_missed_the_reduction_of_a_part_flags_the_source() {
+    for fields in [json!({"expected": 30}), json!({})] {
+        let mut view = View::new().with_stock(1000);
+        view.write("ana", dispatch_rice(100));
+        let part = view.write("bo", receive_rice(40, 40));
+        let has_expected = fields.get("expected").is_some();
+        let amendment = view.write_offline("bo", merge_objects(build_amendment(&part, 30), fields));
+        let cancellation = view.write_offline("ana", build_handoff_end("cancel", "S"));
+        let views = merge_in_each_order(&view, &[cancellation], &[amendment]);
+        // An earlier amendment without `expected` states a loss.
+        for view in &views[..1 + usize::from(has_expected)] {
+            assert_eq!(view.get_state("north"), (960, RecountCauses::DECISION));
+        }
+    }
 }
