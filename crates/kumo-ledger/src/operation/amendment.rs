@@ -81,6 +81,11 @@ impl<'a> Target<'a> {
 }
 
 impl Amendment<'_> {
+    /// Whether it amends a partial delivery. An amendment of only `expected` accompanies that of its dispatch, or another part.
+    pub(crate) fn is_of_part(&self) -> bool {
+        self.quantity.is_some() && self.expected.is_some()
+    }
+
     /// Returns `movement`, which has only the selected line, with the new figures.
     pub fn build_movement<'a>(&self, movement: &Movement<'a>) -> Movement<'a> {
         let mut amended = movement.clone();

@@ -143,13 +143,18 @@ pub struct ObservedDecisions {
     pub follows_gaps: bool,
     /// Whether the target is a conflict that is `not_found`, although no other entry has the goods of its receipts.
     pub has_unique_receipts: bool,
+    /// If it amends a part of a trip with a reusable name, the stamp of the dispatch that the line had.
+    pub dispatch_stamp: Option<u64>,
 }
 
 impl ObservedDecisions {
+    const STAMP_OFFSET: u32 = 31;
+
     pub(crate) fn from_observed(observed: &Observed) -> Option<Self> {
         match observed.instance? {
             Instance::Stamp(value) => Some(Self {
-                decision_count: value >> 2,
+                decision_count: (value % (1 << Self::STAMP_OFFSET)) >> 2,
+                dispatch_stamp: Some(value >> Self::STAMP_OFFSET).filter(|&stamp| stamp != 0),
                 follows_gaps: value & 1 != 0,
                 has_unique_receipts: value & 2 != 0,
             }),
@@ -159,7 +164,8 @@ impl ObservedDecisions {
 
     pub(crate) fn to_instance(self) -> Instance {
         let flags = u64::from(self.has_unique_receipts) << 1 | u64::from(self.follows_gaps);
-        Instance::Stamp(self.decision_count << 2 | flags)
+        let stamp = self.dispatch_stamp.unwrap_or(0);
+        Instance::Stamp(stamp << Self::STAMP_OFFSET | self.decision_count << 2 | flags)
     }
 }
 

@@ -214,6 +214,12 @@ impl Preparer<'_> {
                 has_unique_receipts,
                 decision_count: observed.counter.unwrap_or(0),
                 follows_gaps,
+                dispatch_stamp: match &decision.kind {
+                    DecisionKind::Amend(amendment) if amendment.is_of_part() => (target
+                        .find_line(amendment))
+                    .and_then(|line| self.find_dispatch_stamp(&line.movement)),
+                    _ => None,
+                },
             };
             observed.instance = (follows_gaps
                 || has_unique_receipts

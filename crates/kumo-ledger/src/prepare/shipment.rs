@@ -133,6 +133,20 @@ impl Preparer<'_> {
         }
     }
 
+    /// Returns the stamp of the last dispatch of the only line of `receipt`, if its name is reusable.
+    pub(super) fn find_dispatch_stamp(&mut self, receipt: &Movement<'_>) -> Option<u64> {
+        let shipment = (receipt.shipment()).filter(|shipment| !names_one_trip(shipment.name))?;
+        let (_, value) = self.executor.copy_transit(shipment.name)?;
+        let (row, line) = (
+            TransitRow::decode(&value).ok()?,
+            receipt.transit_postings().next()?,
+        );
+        match row.get_quantity(&line) {
+            1.. => TransitRow::convert_to_dispatch_stamp(row.stamp),
+            _ => (row.find_record(&line, self.executor.period)?.receipt)?.get_dispatch_stamp(),
+        }
+    }
+
     /// Compares `receipt` with the records of its lines in the transit `row`.
     fn observe_line_records(
         &mut self,

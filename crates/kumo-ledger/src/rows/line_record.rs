@@ -37,7 +37,7 @@ pub struct LineRecord {
     pub is_overdrawn: bool,
     /// The last period in which a dispatch covered only a part of the early receipts, which may be those of other trips.
     pub mixed_period: Option<i64>,
-    /// The ended trips whose receipts differ from their dispatches, oldest first.
+    /// The ended trips whose receipts are returns or differ from their dispatches, oldest first.
     pub previous_trips: Vec<PreviousTrip>,
 }
 
@@ -143,9 +143,9 @@ impl LineRecord {
         }
     }
 
-    /// Adds the trip that `receipt` has ended to `previous_trips`, if an amendment may change that receipt.
+    /// Adds the trip that `receipt` has ended to `previous_trips`, if an amendment may change or contradict that receipt.
     pub(crate) fn push_previous_trip(&mut self, receipt: LastReceipt, reduction: u64) {
-        if receipt.has_difference() {
+        if receipt.has_difference() || receipt.is_return {
             self.previous_trips.push(PreviousTrip {
                 period: self.period,
                 receipt,

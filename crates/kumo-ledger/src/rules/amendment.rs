@@ -163,7 +163,7 @@ impl Executor<'_> {
         if repost.sign != 0 {
             self.record_amendment(
                 (id, indexes),
-                amendment,
+                (amendment, observed),
                 operation,
                 [&old, &new],
                 &line_records,

@@ -191,6 +191,11 @@ impl Executor<'_> {
             outflow_causes: observed.recount_causes,
             ..Repost::new(decision, writer_period, 0)
         };
+        // Its writer saw a conflict, which a forgotten decision has probably closed. No flag would show a reopened loss.
+        let skips_acknowledgments = self.has_rules_6()
+            && decision.kind == DecisionKind::Resolve
+            && writer_period.is_outdated
+            && old_row.is_none();
         let DecisionRow {
             decision_count,
             mut omitted_indexes,
@@ -206,7 +211,8 @@ impl Executor<'_> {
         for (target_index, operation) in target.operations.iter().enumerate() {
             let is_omitted = omitted_indexes
                 .binary_search(&(target_index as u64))
-                .is_ok();
+                .is_ok()
+                || (skips_acknowledgments && operation.type_tag == crate::tag::LOSS_ACKNOWLEDGE);
             let repost = Repost {
                 sign: if is_omitted { 0 } else { repost.sign },
                 needs_transit: repost.needs_transit

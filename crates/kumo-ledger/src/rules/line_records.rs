@@ -11,8 +11,8 @@ use super::Executor;
 use super::decision::Repost;
 use crate::names::names_one_trip;
 use crate::operation::{
-    Amendment, EARLIER_RULES_PERIOD, Line, Lines, Movement, MovementKind, Observed, ObservedTrips,
-    Operation, Shipment,
+    Amendment, EARLIER_RULES_PERIOD, Line, Lines, Movement, MovementKind, Observed,
+    ObservedDecisions, ObservedTrips, Operation, Shipment,
 };
 use crate::rows::{
     AmendedLine, DecisionRow, LastAcceptance, LastReceipt, LineRecord, PreviousTrip, RecountCauses,
@@ -268,7 +268,7 @@ impl Executor<'_> {
     pub(super) fn record_amendment(
         &mut self,
         (id, indexes): (EntryId, [usize; 2]),
-        amendment: &Amendment<'_>,
+        (amendment, observed): (&Amendment<'_>, &Observed),
         operation: &Operation<'_>,
         [old, new]: [&Movement<'_>; 2],
         records: &[LineRecord],
@@ -301,6 +301,8 @@ impl Executor<'_> {
         };
         let stamp = compute_row_stamp(name, id);
         let dispatch_stamp = TransitRow::convert_to_dispatch_stamp(self.read_transit(slot).stamp);
+        let part_stamp =
+            ObservedDecisions::from_observed(observed).and_then(|observed| observed.dispatch_stamp);
         let is_target = |receipt: &LastReceipt| (receipt.id, receipt.indexes) == (id, indexes);
         let amend_line = |this: &mut Self, line: &mut PostedLine<'_>| {
             let record = &mut line.record;
@@ -324,8 +326,7 @@ impl Executor<'_> {
                 return this.settle_line(line);
             }
             if amendment.expected.is_some() {
-                // An amendment of only `expected` accompanies that of its dispatch, or another part.
-                let is_part = amendment.quantity.is_some();
+                let is_part = amendment.is_of_part();
                 let has_later_part = is_part
                     && (record.receipt)
                         .is_some_and(|receipt| receipt.row_stamp.is_some() && !is_target(&receipt));
@@ -372,13 +373,20 @@ impl Executor<'_> {
                     true => line.find_trip(stamp, dispatch_stamp, old_balance),
                     false => (line.record.previous_trips.iter())
                         .rposition(|trip| is_target(&trip.receipt))
-                        .map_or(AmendedTrip::Last, AmendedTrip::Previous),
+                        .map(AmendedTrip::Previous)
+                        .or(part_stamp
+                            .map(|stamp| line.find_trip(stamp, dispatch_stamp, old_balance)))
+                        .unwrap_or(AmendedTrip::Last),
                 };
                 // The return has taken what this part had left in transit.
+                let last_receipt = match trip {
+                    AmendedTrip::Last => line.record.receipt,
+                    AmendedTrip::Previous(index) => Some(line.record.previous_trips[index].receipt),
+                    AmendedTrip::Unrecorded => None,
+                };
                 if !is_dispatch
-                    && trip == AmendedTrip::Last
                     && quantity != old_line.quantity
-                    && (line.record.receipt).is_some_and(|last| last.is_return && !is_target(&last))
+                    && last_receipt.is_some_and(|last| last.is_return && !is_target(&last))
                 {
                     this.flag_stock(line.posting.stock_keys()[0], RecountCauses::DECISION);
                 }
@@ -410,7 +418,11 @@ impl Executor<'_> {
                         }
                     }
                 };
-                if is_dispatch && change != 0 && has_remainder && !this.has_expected_amendment() {
+                let is_unmatched = match is_dispatch {
+                    true => !this.has_expected_amendment(),
+                    false => amendment.is_of_part() && trip != AmendedTrip::Last,
+                };
+                if change != 0 && has_remainder && is_unmatched {
                     this.flag_unsettled_line(line);
                 }
             },

@@ -174,3 +174,19 @@ fn return_that_missed_the_reduction_of_a_part_flags_the_source() {
         }
     }
 }
+
+#[test]
+fn late_amendment_of_a_part_changes_only_its_own_trip_or_flags_its_row() {
+    for (last_quantity, expected) in [(63, Some((vec![50], None))), (66, None)] {
+        let mut view = View::new().with_stock(1000);
+        view.write("ana", dispatch_rice(82));
+        let part = view.write("bo", receive_rice(16, 16));
+        let amendment = merge_objects(build_amendment(&part, 19), json!({"expected": 19}));
+        let amendment = view.write_offline("cy", amendment);
+        view.write("bo", receive_rice(66, last_quantity));
+        view.write("ana", dispatch_rice(50));
+        assert_eq!(view.merge(&amendment), APPLIED);
+        let is_flagged = view.get_state("south").1 == RecountCauses::DECISION;
+        assert_eq!((!is_flagged).then(|| get_accounts(&view)), expected);
+    }
+}

@@ -313,6 +313,11 @@ fn an_early_acceptance_does_not_end_another_of_three_open_trips() {
 }
 
 #[test]
+fn a_repeated_resolution_of_an_outdated_acknowledgment_reopens_no_loss() {
+    crate::check_seeds([3_030_012_823].into_iter());
+}
+
+#[test]
 fn each_check_fails_under_rules_5() {
     let mut missing_prefixes = vec!["transit:", "losses:", "sound history:", "Merged:"];
     for seed in FIRST_DELIVERY_SEED..FIRST_DELIVERY_SEED + 5_000 {
