@@ -56,11 +56,11 @@ The seeds are 3,016,053,421, 3,016,070,396 and 3,016,072,414. Missing goods stay
 | An early acceptance after an early `shipment.receive` did not wait for an offer. | It does. | `early_acceptance_after_an_early_part_ends_its_line_in_each_order` |
 
 - **Cost.** About 25 bytes per such acceptance for two periods, and 4 in the next dispatch of its line. Codes and UUIDs gain nothing.
-- **Open.** An acceptance that equals the offer that its writer saw is routine, and leaves no record. It can still be a short second trip:
-  `known_issue_an_acceptance_that_equals_the_offer_that_it_saw_hides_the_loss_of_another_trip`. A record would keep a transit row for every handoff with a reusable name.
+- An acceptance that equals the offer that its writer saw is routine, and leaves no record. It can still be a short second trip, which [trips8](trips8.md) flags.
 - **Old recounts.** A new leader now replays each row whose last count has an unknown variance, which the table shows. That costs one replay of those rows per leader or large merge.
   `a_new_leader_corrects_the_variances_of_a_recount_before_4096_entries` failed first.
-- **Open.** A second recount hides that: `known_issue_a_new_leader_misses_two_recounts_before_4096_entries`. Finding it needs a replay of every row with two counts.
+- **Two old recounts.** A second recount hid that. Under rules 6 a row now counts its counts from one that clears `concurrent` until a reconcile, and a new leader replays
+  up to 64 of them. Such a row gains up to 6 bytes, and is replayed once per leader or large merge. `a_new_leader_corrects_the_variances_of_two_recounts_before_4096_entries` failed first.
 
 ## With the stricter excuse
 
@@ -70,7 +70,7 @@ The review of [changed tests](changed-tests.md) narrowed the excuse for ambiguou
 | --- | --- | --- |
 | 3,022,031,403 | An early acceptance was taken for a further part, and its own offer then stayed in transit with no flag. | Fixed: it counts as having a dispatch, so that offer flags the row. |
 | 3,023,047,902 | A diverted delivery was reported again two periods later, and its row was wrong with no flag. Only the ends of the route were marked. | Fixed: that row is flagged. So is the row of a first diverted early receipt that the view cannot tell from a repetition. |
-| 3,022,051,009 | An acceptance saw another trip's offer, and expected that. An early receipt stays. | Open, with an expected-failure test. |
-| 3,023,041,753 | An early receipt had used up two of three offers, and an early acceptance ended the third. Its loss is false, with no flag. | Open, with an expected-failure test. |
+| 3,022,051,009 | An acceptance saw another trip's offer, and expected that. An early receipt stays. | Fixed: [trips8](trips8.md). |
+| 3,023,041,753 | An early receipt had used up two of three offers, and an early acceptance ended the third. Its loss is false, with no flag. | Fixed: [trips8](trips8.md). |
 
 **The goal of 200,000 histories on the final code is missed.** 51,500 ran from 3,024,000,000 after the last fix, and all passed.

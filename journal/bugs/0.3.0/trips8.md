@@ -8,6 +8,7 @@ Model testers and the goods model found these. They were the limits of [parts5](
 | The same, after an early receipt of either trip, or a corrected dispatch | The row's stamp was that of whichever entry had created it. | Each dispatch stamps the row and the early receipt that it covers. Any other stamp is marked as unknown. |
 | The same, if the amended trip had arrived whole | Such a trip has no record, so no rule knows its receipt. | The stamp shows that the open trip is another, and the destination is flagged. |
 | An increase stayed in transit, and the loss was too small. | A short receipt followed only a reduction. | It follows an increase too. A part whose writer saw the increase records that. A whole receipt may be a part, so it flags its row. |
+| An offline amendment of a part changed the open trip. | A whole part leaves no record. | The amendment records the stamp of the dispatch that its writer saw, in 7 bytes. |
 | An acceptance that equalled the offer that it saw hid the loss of another open trip. | It is routine, and leaves no record. | A dispatch of one line records how many receipts of its item it saw. If it has missed one that took another dispatch, it flags the row. |
 | Seed 3,022,051,009: an early receipt stayed. | An acceptance expected an offer that another had replaced. | It expects at most what the line has. |
 | Seed 3,023,041,753: a false loss | An early receipt had used up two of three offers. | A dispatch that covers only a part of an early receipt marks the line. For two periods, no early acceptance infers a loss there without a flag. |

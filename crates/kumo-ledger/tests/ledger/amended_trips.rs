@@ -190,3 +190,29 @@ fn late_amendment_of_a_part_changes_only_its_own_trip_or_flags_its_row() {
         assert_eq!((!is_flagged).then(|| get_accounts(&view)), expected);
     }
 }
+
+#[test]
+#[should_panic(expected = "the source has no flag")]
+fn known_issue_a_part_that_is_amended_after_its_return_and_the_next_trip_leaves_the_source_unflagged()
+ {
+    let mut view = View::new().with_stock(1000);
+    view.write("ana", dispatch_rice(100));
+    let part = view.write("bo", receive_rice(40, 40));
+    view.write("ana", build_handoff_end("cancel", "S"));
+    view.write("ana", dispatch_rice(50));
+    view.write("bo", build_amendment(&part, 30));
+    assert!(
+        !view.get_state("north").1.is_empty(),
+        "the source has no flag"
+    );
+}
+
+#[test]
+fn amendment_of_a_zero_line_before_a_count_flags_its_row() {
+    let mut view = View::new().with_stock(100);
+    view.write("ana", dispatch_rice(30));
+    let receipt = merge_objects(receive_rice(30, 0), json!({"before_count": ["south"]}));
+    let receipt = view.write("bo", receipt);
+    view.write("bo", build_amendment(&receipt, 30));
+    assert_eq!(view.get_state("south"), (0, RecountCauses::DECISION));
+}
