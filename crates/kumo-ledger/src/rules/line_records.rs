@@ -117,13 +117,14 @@ impl Executor<'_> {
         if let Some(waybill) = waybill.filter(|&waybill| waybill != name) {
             self.record_paper_number(waybill, movement);
         }
+        let leaves_early_receipt = may_cover_receipt
+            && (self.read_transit(slot).lines.iter()).any(|line| line.quantity < 0);
         let is_routine = records.is_empty()
             && repost.is_none()
             && !is_early_acceptance(operation)
             && !has_difference
             && !is_return(movement)
-            && !(may_cover_receipt
-                && (self.read_transit(slot).lines.iter()).any(|line| line.quantity < 0));
+            && !leaves_early_receipt;
         if is_routine {
             return;
         }
