@@ -24,6 +24,7 @@ pub(crate) async fn save_automatic_writes(
     let mut reversal_task = None;
     // The checkpoint count from which the view has every restriction that a hub had confirmed.
     let (mut catch_up_count, mut was_suspended) = (None, false);
+    let mut is_loss_accepted = false;
     loop {
         tokio::time::sleep(interval).await;
         let Some(node) = get_node() else { return };
@@ -40,6 +41,9 @@ pub(crate) async fn save_automatic_writes(
         let checkpoint_count = chain.checkpoint_count();
         let is_only_confirmer = chain.confirmers().keys[..] == [writer.key];
         was_suspended |= is_suspended;
+        if node.take_loss_acceptance() {
+            (is_loss_accepted, last_run) = (true, None);
+        }
         if writer.is_revoked || is_suspended {
             continue;
         }
@@ -89,13 +93,16 @@ pub(crate) async fn save_automatic_writes(
             // The operations may acknowledge a restriction.
             Ok((operations, mut restrictions)) => {
                 let mut missing = record.list_missing(&restrictions);
+                let mut loss_problem = None;
                 // A merge may have rejected a restriction, which only a view that has caught up can tell from a loss.
                 if missing.is_empty() {
                     catch_up_count = None;
                 } else if is_only_confirmer {
                     missing.retain(|Restriction { name, .. }| {
-                        !was_suspended && Restriction::find_version(&restrictions, name).is_none()
+                        !(was_suspended || is_loss_accepted)
+                            && Restriction::find_version(&restrictions, name).is_none()
                     });
+                    loss_problem = missing.first().map(describe_lost_restriction);
                 } else if catch_up_count.is_some_and(|count| count <= checkpoint_count) {
                     missing.clear();
                 } else {
@@ -111,7 +118,7 @@ pub(crate) async fn save_automatic_writes(
                 restrictions.dedup_by(|first, second| first.name == second.name);
                 node.shared().view.set_restrictions(&restrictions);
                 let problem = record.store_restrictions(restrictions).await;
-                node.set_restriction_problem(problem.clone());
+                node.set_restriction_problem(problem.clone().or(loss_problem));
                 if problem.is_some() {
                     last_run = None;
                     continue;
@@ -124,6 +131,14 @@ pub(crate) async fn save_automatic_writes(
             tracing::debug!("cannot save the application's automatic writes: {error}");
         }
     }
+}
+
+/// The status problem of an only hub, which no other hub can bring up to date.
+fn describe_lost_restriction(Restriction { name, .. }: &Restriction) -> String {
+    format!(
+        "this hub has lost the protection of {name:?}, and refuses to spend it; connect a device or import a backup that \
+         has it, or run `kumo confirmer trust-disk --accept-data-loss`"
+    )
 }
 
 /// Saves `operations` in order, except those that the precheck refuses.

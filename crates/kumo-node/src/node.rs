@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
@@ -101,8 +101,10 @@ struct Inner {
     settings: Settings,
     unmerged_bundles: Vec<std::path::PathBuf>,
     unmerged_writes: crate::recovery::UnmergedWrites,
-    /// Why the node saves no automatic write.
+    /// Why the node saves no automatic write, or obeys a restriction that its view lacks.
     restriction_problem: parking_lot::Mutex<Option<String>>,
+    /// Whether [`Node::accept_data_loss`] has succeeded since the last plan of automatic writes.
+    has_accepted_loss: AtomicBool,
 }
 
 impl Node {
@@ -155,6 +157,7 @@ impl Node {
             unmerged_bundles: directory.list_unmerged_bundles(),
             unmerged_writes: crate::recovery::UnmergedWrites::read_file(directory),
             restriction_problem: parking_lot::Mutex::default(),
+            has_accepted_loss: AtomicBool::default(),
             runtime,
             run_id: u64::from_le_bytes(crate::generate_random_bytes()),
             data_path: directory.data_path(),
@@ -366,7 +369,13 @@ impl Node {
 
     /// Like [`trust_disk`](Self::trust_disk), but also after a detected loss. It gives up the confirmed entries that the disk lacks.
     pub async fn accept_data_loss(&self) -> Result<(), NodeError> {
-        self.request_disk_trust(true).await
+        self.request_disk_trust(true).await?;
+        self.inner.has_accepted_loss.store(true, Ordering::Relaxed);
+        Ok(())
+    }
+
+    pub(crate) fn take_loss_acceptance(&self) -> bool {
+        self.inner.has_accepted_loss.swap(false, Ordering::Relaxed)
     }
 
     /// A peer that has just connected may have an abandoned chain, which is no obstacle once that is known.

@@ -97,6 +97,26 @@ fn concurrent_acknowledgments_of_different_losses_both_apply() {
 }
 
 #[test]
+fn old_open_loss_outlasts_the_withdrawal_and_the_repeated_acknowledgment_of_another() {
+    let mut view = View::new().with_stock(1000);
+    let [_, receipt] = lose_rice(&mut view, "A", 5);
+    let repetition = view.write_offline("bo", build_acknowledgment(5));
+    view.write("ana", build_acknowledgment(5));
+    lose_rice(&mut view, "B", 8);
+    view.start_periods(2);
+    let mut views = [view.clone(), view.clone(), view.clone()];
+    views[0].write("ana", build_decision("entry.reverse", &receipt));
+    views[1].write("ana", build_amendment(&receipt, "quantity", 100));
+    views[2].merge(&repetition);
+    assert_eq!(views.map(|view| view.get_loss()), [Some(8); 3]);
+
+    view.write("ana", build_acknowledgment(8));
+    assert_eq!(view.get_loss(), None);
+    view.start_periods(2);
+    assert_eq!(view.list_tables(), "ss");
+}
+
+#[test]
 fn negative_loss_of_rules_5_waits_for_the_reversal_of_its_acknowledgment() {
     let mut view = View::with_version(5).with_stock(1000);
     let [_, receipt] = lose_rice(&mut view, "A", 90);

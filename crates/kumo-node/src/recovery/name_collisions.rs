@@ -2,9 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kumo_chain::{ChainState, Change, Checkpoint, iter_effective_changes};
+use kumo_chain::{ChainState, Change, Checkpoint, MembershipEntry, Role, iter_effective_changes};
 use kumo_log::batch::Batch;
-use kumo_log::{EntryId, Payload, Slice, pack};
+use kumo_log::{EntryId, Payload, PublicKey, Slice, pack};
 use kumo_order::recovery::{ChainPosition, LostChainError, append_key_suffix};
 use kumo_replica::{is_legacy_page, is_snapshot_manifest};
 use kumo_sync::replication::Message;
@@ -20,6 +20,8 @@ use crate::bundle::BundleReader;
 struct NameUses {
     /// The names that the two chains have given to different keys.
     colliding_names: BTreeSet<String>,
+    /// The keys that the merge removes before it reaches the next effect, which frees their names.
+    removed_keys: BTreeSet<PublicKey>,
     /// For each present member of the chosen chain, the first unmerged entry that has its name.
     first_entries: BTreeMap<String, EntryId>,
 }
@@ -30,12 +32,16 @@ impl NameUses {
         match Message::decode_within(record, chain.membership().get_memory_limit())? {
             Message::Checkpoints(items) => {
                 for item in items {
-                    self.add_enrolments(chain, &item.checkpoint);
                     let mut updates = item.checkpoint.logs.iter();
-                    if updates.any(|update| update.length > chain.get_log_length(&update.log)) {
-                        for slice in pack::decode(&item.pack)? {
-                            self.add_operations(chain, application, &slice);
-                        }
+                    let is_merged =
+                        updates.all(|update| update.length <= chain.get_log_length(&update.log));
+                    let slices = match is_merged {
+                        true => Vec::new(),
+                        false => pack::decode(&item.pack)?,
+                    };
+                    self.add_effects(chain, &item.checkpoint, &slices);
+                    for slice in &slices {
+                        self.add_operations(chain, application, slice);
                     }
                 }
             }
@@ -53,15 +59,36 @@ impl NameUses {
         Ok(())
     }
 
-    fn add_enrolments(&mut self, chain: &ChainState, checkpoint: &Checkpoint) {
-        let (membership, effects) = (chain.membership(), checkpoint.effects.iter());
-        for change in effects.flat_map(|effect| iter_effective_changes(&effect.changes)) {
-            if let Change::Put(member) = change
-                && membership.find_member(&member.name).is_some()
-                && (membership.get_member(&member.key)).is_none_or(|own| own.name != member.name)
-            {
-                self.colliding_names.insert(member.name.clone());
+    fn add_effects(&mut self, chain: &ChainState, checkpoint: &Checkpoint, slices: &[Slice]) {
+        let membership = chain.membership();
+        for effect in &checkpoint.effects {
+            let mut removed_keys = Vec::new();
+            for change in iter_effective_changes(&effect.changes) {
+                let holder = (change.member_name()).and_then(|name| membership.find_member(name));
+                let Some(holder) = holder.filter(|holder| !self.removed_keys.contains(&holder.key))
+                else {
+                    continue;
+                };
+                match change {
+                    Change::Put(member)
+                        if (membership.get_member(&member.key))
+                            .is_none_or(|own| own.name != member.name) =>
+                    {
+                        self.colliding_names.insert(member.name.clone());
+                    }
+                    // The chosen chain keeps its hubs.
+                    Change::Remove(_)
+                        if !holder.roles.contains(Role::Confirmer)
+                            && decode_unmerged_change(chain, slices, effect.entry)
+                                .is_some_and(|entry| entry.removed_keys.contains(&holder.key)) =>
+                    {
+                        removed_keys.push(holder.key);
+                    }
+                    _ => {}
+                }
             }
+            // The merge may reorder the changes of one effect.
+            self.removed_keys.extend(removed_keys);
         }
     }
 
@@ -77,6 +104,22 @@ impl NameUses {
                 }
             }
         }
+    }
+}
+
+/// Returns the membership entry `id` of `slices`, unless `chain` has confirmed it.
+fn decode_unmerged_change(
+    chain: &ChainState,
+    slices: &[Slice],
+    id: EntryId,
+) -> Option<MembershipEntry> {
+    let slice = slices.iter().find(|slice| {
+        let start = slice.start.max(chain.get_log_length(&id.log));
+        slice.log == id.log && (start..slice.end()).contains(&id.index)
+    })?;
+    match slice.entries.get((id.index - slice.start) as usize).payload {
+        Payload::Membership(body) => MembershipEntry::decode_any_format(body).ok(),
+        _ => None,
     }
 }
 

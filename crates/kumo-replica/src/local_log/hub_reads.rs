@@ -110,6 +110,19 @@ impl ReadGate {
     }
 }
 
+/// The status problem of a confirmer with a quorum that has caught up after a loss, to a shorter chain than it has held.
+pub(crate) fn describe_shortened_chain(context: &Context, readiness: &Readiness) -> Option<String> {
+    let Context { storage, env, .. } = context;
+    (storage.is_confirmer(&env.key())
+        && !readiness.is_view_withheld
+        && readiness.awaits_previous_length(storage.chain().confirmed_length()))
+    .then(|| {
+        "the other hubs have given up confirmed entries that this hub has held, so it serves no reads; run `kumo confirmer \
+         trust-disk --accept-data-loss` here too"
+            .to_owned()
+    })
+}
+
 /// Whether every other confirmer is linked and has no quorum, one of them serves reads, and none has a checkpoint that
 /// `view` lacks. That is so once the hubs have copied a backup from the one that imported it.
 fn has_checkpoints_of_all_hubs(

@@ -192,6 +192,11 @@ impl Readiness {
         self.state == State::Ready
     }
 
+    /// Whether the node refuses reads because it has held a longer confirmed prefix than `confirmed_length`.
+    pub fn awaits_previous_length(&self, confirmed_length: u64) -> bool {
+        self.state == State::Writable && confirmed_length < self.previous_confirmed_length
+    }
+
     pub fn is_import_unfinished(&self) -> bool {
         self.import_state != ImportState::Finished
     }

@@ -14,7 +14,10 @@ use crate::{
     },
     fleet::{FleetMonitor, links::LinkMonitor, stall_report::StallMonitor},
     local_log::{
-        hub_reads::ReadGate, pending_loss::LossRecovery, readiness::Readiness, writer::LocalWriter,
+        hub_reads::{ReadGate, describe_shortened_chain},
+        pending_loss::LossRecovery,
+        readiness::Readiness,
+        writer::LocalWriter,
     },
     replication::{
         Replicator,
@@ -464,6 +467,9 @@ impl StatusSources<'_> {
                 .describe_problem(self.context, self.snapshots.catalog()),
         );
         problems.extend(self.read_gate.describe_problem(self.readiness));
+        if self.has_quorum {
+            problems.extend(describe_shortened_chain(self.context, self.readiness));
+        }
         problems.extend(self.writer.local_heads().describe_staged_writes(storage));
         problems.extend(
             self.loss_recovery

@@ -310,3 +310,33 @@ fn a_later_bundle_gives_no_site_limit_to_another_key_of_the_same_name() {
     );
     assert_eq!(hub.get_items("/v1/site-rights"), json!([]));
 }
+
+#[test]
+fn a_merge_accepts_a_name_that_only_the_lost_chain_has_reused() {
+    for is_replaced_on_both_chains in [false, true] {
+        let mut hub = TestNode::start_founder();
+        let [original, replacement, other] = [(); 3].map(|()| hub.initialize_peer());
+        enrol_writer(&hub, &original, "tablet");
+        back_up_hub(&mut hub);
+        hub.run_json(&["member", "remove", "tablet"]);
+        enrol_writer(&hub, &replacement, "tablet");
+        let limit = json!({"type": "member.set_sites", "member": "tablet", "sites": ["north"]});
+        confirm_write(&hub, limit);
+        let (expected, bundle) = (hub.get_items("/v1/site-rights"), export_bundle(&hub));
+        start_second_chain(&mut hub);
+        if is_replaced_on_both_chains {
+            hub.run_json(&["member", "remove", "tablet"]);
+            enrol_writer(&hub, &other, "tablet");
+            hub.assert_command_fails(
+                &["recover", "choose-chain", &bundle, "--yes"],
+                b"",
+                "has given that name to another key",
+            );
+            continue;
+        }
+        run_recovery(&hub, &["choose-chain", &bundle]);
+        assert_eq!(hub.get_items("/v1/site-rights"), expected);
+        assert!(has_member(&hub, &replacement) && !has_member(&hub, &original));
+        assert_eq!(get_roles(&hub, "tablet"), json!(["writer"]));
+    }
+}

@@ -509,3 +509,52 @@ fn a_device_whose_entries_are_all_merged_does_not_fast_forward_to_the_other_chai
         (get_status(&tablet)["problems"].to_string()).contains("another confirmed chain")
     });
 }
+
+#[test]
+fn the_last_restored_hub_asks_for_trust_disk_while_it_refuses_reads() {
+    let founder = TestNode::start_founder();
+    let [second, third] = add_two_hubs(&founder);
+    let mut hubs = [founder, second, third];
+    hubs.iter_mut().for_each(TestNode::kill);
+    hubs.iter().for_each(|hub| back_up(hub, "node"));
+    start_hubs(&mut hubs);
+    hubs[2].wait_until_ready();
+    hubs[2].write_confirmed(&vec![build_receive("north", "rice", 1); 1000]);
+    // The checkpoint above is durable, and so in the boot marker, before the hub saves this write.
+    confirm_write(&hubs[2], build_receive("north", "rice", 1));
+    hubs.iter_mut().for_each(TestNode::kill);
+    hubs.iter().for_each(|hub| restore_backup(hub, "node"));
+    start_hubs(&mut hubs);
+    (hubs[..2].iter()).for_each(TestNode::trust_disk_after_catch_up);
+    wait_for_problem(&hubs[2], "the other hubs have given up confirmed entries");
+    hubs[2]
+        .get("/v1/stock")
+        .assert_error(503, "catching_up", "");
+    hubs[2].run_json(&["confirmer", "trust-disk", "--accept-data-loss"]);
+    hubs[2].wait_until_ready();
+    assert!(!get_status(&hubs[2]).to_string().contains("trust-disk"));
+}
+
+#[test]
+fn an_only_hub_refuses_an_item_whose_protection_it_has_lost_until_the_operator_accepts_that() {
+    let mut hub = TestNode::start_founder();
+    confirm_write(&hub, build_receive("north", "insulin", 100));
+    hub.kill();
+    // After an undetected restore of an image, only this record has the protection.
+    let identity = DataDirectory::new(hub.data_directory()).read_identity();
+    let name = format!("{}.restrictions-1.json", identity.unwrap().public_key());
+    let directory = hub.get_path("state/kumo");
+    fs::create_dir_all(&directory).unwrap();
+    let record = json!([{"name": "insulin", "version": 1}]);
+    fs::write(directory.join(name), record.to_string()).unwrap();
+    start_node(&mut hub, "hub", &[]);
+    hub.wait_until_ready();
+    wait_for_problem(&hub, "has lost the protection of");
+    let issue_unit = || hub.post("/v1/operations", &build_issue("north", "insulin", 1));
+    assert_eq!(issue_unit().status, 409);
+    hub.run_json(&["confirmer", "trust-disk", "--accept-data-loss"]);
+    wait_until("the hub issues the item", || issue_unit().status == 200);
+    wait_until("the hub has no problem", || {
+        get_status(&hub)["problems"] == json!([])
+    });
+}
