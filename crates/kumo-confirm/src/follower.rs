@@ -255,7 +255,10 @@ impl Confirmer {
     }
 
     pub(crate) fn handle_certificate(&mut self, certificate: Certificate, host: &impl Host) {
-        self.detect_revert(&certificate, host);
+        // A hub of the abandoned chain can send its certificate before the link's comparison of the chains.
+        if !host.is_chain_chosen() {
+            self.detect_revert(&certificate, host);
+        }
         let Vote { index, hash, .. } = certificate.vote;
         if index >= self.checkpoint_count {
             let certificates = &mut self.follower.certificates;

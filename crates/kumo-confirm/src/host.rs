@@ -70,6 +70,9 @@ pub trait Host {
         vote.verify(key, self.chain().database(), signature)
     }
 
+    /// Whether an operator has chosen this chain over another one, whose certificates have votes that the node has lost.
+    fn is_chain_chosen(&self) -> bool;
+
     /// Whether a majority of the current confirmers signed `certificate`.
     fn verify_certificate(&self, certificate: &Certificate) -> bool {
         let chain = self.chain();

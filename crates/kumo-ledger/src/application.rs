@@ -389,6 +389,10 @@ impl Application for Ledger {
         (rules_version >= FIRST_PERIOD_RULES_VERSION).then(crate::reconcile::build_clock_operation)
     }
 
+    fn is_clock_operation(&self, bytes: &[u8]) -> bool {
+        bytes.first() == Some(&crate::tag::CLOCK_VERIFY)
+    }
+
     fn create_reconciler(&self, rules_version: u32) -> Option<Box<dyn kumo_view::Reconciler>> {
         let reconciler = Box::<crate::reconcile::StockReconciler>::default();
         (rules_version >= FIRST_PERIOD_RULES_VERSION).then_some(reconciler)

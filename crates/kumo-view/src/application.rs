@@ -289,6 +289,11 @@ pub trait Application: Send + Sync + 'static {
         None
     }
 
+    /// Whether the saved `operation` is one of [`build_clock_operation`](Self::build_clock_operation).
+    fn is_clock_operation(&self, _operation: &[u8]) -> bool {
+        false
+    }
+
     /// Returns the work that the leader does in the background under `rules_version`.
     fn create_reconciler(&self, _rules_version: u32) -> Option<Box<dyn crate::Reconciler>> {
         None

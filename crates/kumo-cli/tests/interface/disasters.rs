@@ -416,3 +416,34 @@ fn a_restored_hub_follows_the_chain_of_a_tablet_and_merges_its_own() {
         0
     );
 }
+
+#[test]
+fn unmerged_clock_evidence_does_not_keep_a_node_on_an_abandoned_chain() {
+    let mut hub = TestNode::start_founder();
+    let mut tablet = hub.start_member("tablet", &["writer"]);
+    back_up_hub(&mut hub);
+    confirm_write(&tablet, build_receive("north", "rice", 1));
+    tablet.disconnect();
+    tablet.kill();
+    fs::remove_file(tablet.data_directory().join("data/clock.json")).unwrap();
+    start_node(&mut tablet, "tablet", &[]);
+    tablet.wait_until_ready();
+    tablet.write(build_receive("north", "rice", 1));
+    let bundle_path = export_bundle(&tablet);
+    let bundle_length = get_status(&tablet)["length"].to_string();
+    tablet.reconnect(&hub);
+    wait_until("the tablet has written evidence after the export", || {
+        let entries = tablet.get_items(&format!("/v1/history?from={bundle_length}"));
+        entries.to_string().contains("clock.verify")
+    });
+    tablet.kill();
+    start_second_chain(&mut hub);
+    run_recovery(&hub, &["choose-chain", &bundle_path]);
+    run_recovery(&tablet, &["follow", "--peer", &hub.listen_address]);
+    start_node(&mut tablet, "tablet", &[&hub.listen_address]);
+    tablet.wait_for_same_view(&hub);
+    assert_eq!(
+        tablet.get_quantities(""),
+        json!({"north/rice/": 2, "south/salt/": 1})
+    );
+}

@@ -435,6 +435,29 @@ fn a_reverted_process_stops_voting_when_a_certificate_shows_a_vote_that_it_forgo
 }
 
 #[test]
+fn a_certificate_of_an_abandoned_chain_is_no_sign_of_a_revert() {
+    for is_chain_chosen in [false, true] {
+        let mut script = Script::new(3, 3);
+        script.elect(&[A, B]);
+        let mut backup = script.nodes[B].clone();
+        backup.host.is_chain_chosen = is_chain_chosen;
+        script.write(A, X);
+        script.deliver(&[A, B]);
+        script.nodes[B] = backup;
+        let is_reverted = |script: &Script| {
+            let confirmer = &script.nodes[B].confirmer;
+            confirmer.get_wait_reason(Default::default()) == Some(WaitReason::Reverted)
+        };
+        script.duplicate_messages(|envelope| matches!(envelope.message.body, Body::Certified(_)));
+        script.deliver_where(&[A, B], |body| matches!(body, Body::Certified(_)));
+        assert_eq!(is_reverted(&script), !is_chain_chosen);
+        // A forgotten vote in the node's own chain is always one.
+        script.copy_history(A, B);
+        assert!(is_reverted(&script));
+    }
+}
+
+#[test]
 #[should_panic(expected = "two certified chains conflict")]
 fn known_issue_a_process_that_is_reverted_with_its_memory_votes_again() {
     let mut script = Script::new(3, 3);

@@ -112,6 +112,7 @@ pub struct TestHost {
     /// If false, the node takes a wipe for a reboot, to show that the rule for lost data is needed.
     pub detects_wipes: bool,
     pub is_disk_full: bool,
+    pub is_chain_chosen: bool,
     pub is_marker_read_only: bool,
     /// Real signatures take most of a test's time, so they are off unless a test is about them.
     pub uses_signatures: bool,
@@ -210,6 +211,10 @@ impl Host for TestHost {
 
     fn get_checkpoint_hash(&self, index: u64) -> Option<Hash> {
         Some(self.disk.history.get(index as usize)?.0.hash())
+    }
+
+    fn is_chain_chosen(&self) -> bool {
+        self.is_chain_chosen
     }
 
     fn is_fresh_entry_confirmed(&self) -> bool {
@@ -355,6 +360,7 @@ impl Node {
                 planned_confirmer_count: confirmer_count as u8,
                 detects_wipes: true,
                 is_disk_full: false,
+                is_chain_chosen: false,
                 is_marker_read_only: false,
                 uses_signatures: false,
             };

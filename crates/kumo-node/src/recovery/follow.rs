@@ -644,13 +644,14 @@ async fn count_unmerged_writes(
     path: &Path,
 ) -> Result<UnmergedCounts, RecoveryError> {
     let (mut counts, own_key) = (UnmergedCounts::default(), own.keypair().public_key());
+    let application = own.shared().view.application();
     visit_slices(own, path, |slice, writer, is_confirmed| {
         let missing = slice.intersect(chosen.get_log_length(&slice.log)..u64::MAX);
-        let writes = (missing.entries.iter()).filter(|entry| {
-            matches!(
-                entry.payload,
-                Payload::Operation { .. } | Payload::Membership(_) | Payload::ForkProof(_)
-            )
+        let writes = (missing.entries.iter()).filter(|entry| match entry.payload {
+            // A node writes clock evidence by itself, also after the operator's export.
+            Payload::Operation { bytes, .. } => !application.is_clock_operation(bytes),
+            Payload::Membership(_) | Payload::ForkProof(_) => true,
+            _ => false,
         });
         let write_count = writes.count() as u64;
         counts.write_count += write_count;

@@ -104,6 +104,10 @@ impl Host for ConfirmerHost<'_> {
         self.context.storage.find_checkpoint_hash(index)
     }
 
+    fn is_chain_chosen(&self) -> bool {
+        RecordKind::ChosenChain.is_present(&self.context.storage)
+    }
+
     fn is_fresh_entry_confirmed(&self) -> bool {
         let mut own_logs = self.writer.durable_lengths().keys();
         own_logs.any(|log| self.chain().get_log_length(log) > 0)

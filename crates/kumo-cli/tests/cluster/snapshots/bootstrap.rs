@@ -99,8 +99,10 @@ fn thirty_empty_devices_download_once_between_them() {
     test.run_task(test.cluster.start_nodes(test.cluster.list_devices()));
     (test.cluster.list_devices()).for_each(|device| test.wait_for_same_view(device));
     let received_bytes = (test.cluster.get_emulator().get_uplink_bytes("camp-00")).received;
+    let get_device_bytes = |device| test.cluster.get_emulator().get_node_uplink_bytes(device);
+    let device_bytes = Vec::from_iter(test.cluster.list_devices().map(get_device_bytes));
     assert!(
         (snapshot_bytes / 10 * 9..snapshot_bytes * 2).contains(&received_bytes),
-        "{received_bytes} for a snapshot of {snapshot_bytes}"
+        "{received_bytes} for a snapshot of {snapshot_bytes}; by device: {device_bytes:?}"
     );
 }

@@ -19,7 +19,8 @@ fn a_site_gets_the_changed_rows_once_and_continues_at_another_hub() {
     };
     let test = TestCluster::start_with_uplink(HUBS.len(), 1, DEVICES.len(), uplink);
     let snapshot_bytes = test.write_wide_view();
-    let base_length = test.get_confirmed_digest(HUB).length;
+    // The confirmed length can exceed it, since a hub writes `clock.verify` by itself.
+    let base_length = test.get_count(HUB, "/snapshot_length");
     test.run_task(test.cluster.start_nodes(DEVICES));
     for node in HUBS.into_iter().chain(DEVICES) {
         test.wait_for_snapshot(node, base_length);
