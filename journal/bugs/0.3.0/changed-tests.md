@@ -135,3 +135,14 @@ All three weaker changes of the previous review are repaired: `has_flagged_accep
 | `write_lock.rs`, `range_waivers.rs` | The request of 4,000 entries and the continuous comparison are back. | STRICTER: repaired as proposed. |
 | `log_archives.rs` | An archive has two files. | STRICTER: each file is damaged in turn, and three tests are new. The expected failure damages both. |
 | `damaged_checkpoint_stops_offline_writes.py`, `seeds.rs`, `cases.toml` | They have a check of receipts, two more seeds and more cases. | STRICTER: no case is gone. |
+
+Another model then repaired four of these rows. `test_record_labels.py` and the tests of `kumo check` have a planted fault for each.
+
+| Row | Repair |
+| --- | --- |
+| A waiver's kept ranges | The interval ends when a node shows the placeholder as confirmed. It now starts at the status that advised the waiver: in one record, the writer was wiped between that status and the request. |
+| `COUNTED_CLAIM` after a reversal | The reversal and its target must be applied, and the target must not have seen the count. It need not precede the count, since the rules skip the row in either order. |
+| `explain_difference` | An outdated decision excuses only a balance, and only a difference of its own quantity. |
+| `LOST_CHECKPOINT_TEXT` | It has the condition of the 404. |
+
+The earlier row about `restores.test.js` has been repaired since b114b96e.

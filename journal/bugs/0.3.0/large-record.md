@@ -73,3 +73,13 @@ Each of 534 applied protected issues of one record was given a false reason in t
 | `COUNTED_CLAIM` | Another member's unseen count that reduced the row or preceded the writer's reversal, and the flag | 45 | 44 |
 
 `COUNTED_CLAIM` stays broad, since it does not compare quantities.
+
+## Later corrections
+
+Another model made these. The record itself was no longer available. `test_record_labels.py` has a planted fault for each of the first two.
+
+| Failure | At fault | Evidence | Change |
+| --- | --- | --- | --- |
+| 49 `catching_up` | The checker | It ended a catch-up at any write that was answered 0.5 s after the fault began, also by the process that was being stopped. A constructed record gives the same alarm. | The write must have been sent after the loss. |
+| 2 closed connections | The recorder, by inference | A node closes no connection within 20 s unless 2,048 newer ones open. The recorder reused a connection to the stopped process if its event loop had not yet read the end of the stream, as a test shows. | It asks the kernel before it reuses a connection. The check is unchanged. |
+| A final list | The product | [scale2](scale2.md) | Fixed. A preview also no longer reads the entry of each conflict. |
