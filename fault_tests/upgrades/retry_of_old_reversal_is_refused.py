@@ -34,14 +34,20 @@ def run_test(fleet):
     shutil.rmtree(tablet.directory / "data")
     tablet.start_process()
     fleet.connect(tablet, idle_seconds=PLANNING_SECONDS)
-    # This write makes the tablet reload its keys.
-    tablet.send_request("POST", "/v1/operations", {"type": "kv.delete", "key": "k"}, {"Idempotency-Key": "new"})
-    fleet.connect(tablet, idle_seconds=PLANNING_SECONDS)
-    try:
-        print(tablet.send_request(*request))
-    except RequestError as error:
-        is_undecided = error.code == "retry_undecidable" or "possibly_saved" in str(error)
-        fleet.check_condition(is_undecided, f"the retry of a saved write got {error}")
+
+    def send_retry():
+        """Returns None while the tablet, which a new key makes reload its keys, answers `possibly_saved`."""
+        headers = {"Idempotency-Key": os.urandom(8).hex()}
+        tablet.send_request("POST", "/v1/operations?wait=confirmed", {"type": "kv.delete", "key": "k"}, headers)
+        time.sleep(1)
+        try:
+            return tablet.send_request(*request)
+        except RequestError as error:
+            return None if error.code != "retry_undecidable" and "possibly_saved" in str(error) else error
+
+    result = poll_until(send_retry, 40)
+    is_denied = isinstance(result, RequestError) and result.code != "retry_undecidable"
+    fleet.check_condition(not is_denied, f"the retry of a saved write got {result}")
 
 
 run_scenario(run_test, OLD_BINARY)
