@@ -164,6 +164,12 @@ fn seeds_that_once_failed_in_combined_modes_keep_every_promise() {
         let violation = kumo_sim::run_seed_with_options(seed, options).err();
         assert_eq!(violation, None, "seed {seed}");
     }
+    let options = kumo_sim::RunOptions {
+        has_late_retries: true,
+        ..Default::default()
+    };
+    let violation = kumo_sim::run_seed_with_options(940_005_668, options).err();
+    assert_eq!(violation, None);
 }
 
 #[test]

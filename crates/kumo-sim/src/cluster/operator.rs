@@ -249,10 +249,11 @@ impl Cluster {
 
     /// Acknowledges the loss on each hub whose status advises that for a device with a truncated bundle.
     pub(super) fn ignore_importing_devices(&mut self) -> Result<(), Violation> {
-        for device in self.config.hub_count..self.nodes.len() {
+        for device in 0..self.nodes.len() {
             let process = self.nodes[device].process.as_ref();
             let status = (process.filter(|process| process.has_failed_import))
-                .and_then(|_| self.get_status(device));
+                .and_then(|_| self.get_status(device))
+                .filter(|status| status.confirmer_state.is_none());
             let Some(status) = status else { continue };
             let name = (status.name).unwrap_or_else(|| self.nodes[device].key.to_string());
             let prefix = format!("{name:?} has imported only part of a bundle");
