@@ -405,6 +405,15 @@ impl Executor<'_> {
         mut repost: Repost,
     ) -> bool {
         self.check_movement_sites(movement);
+        // After a contradicted correction of a delivery, nothing else may contradict a return of the same goods.
+        if matches!(movement.kind, MovementKind::Receipt(_))
+            && self.has_rules_6()
+            && self.is_rejected()
+            && repost.flags_every_row
+            && !repost.is_void
+        {
+            self.flag_route(movement, RecountCauses::DECISION);
+        }
         let mut transit = None;
         if let Some(shipment) = movement.shipment().filter(|_| repost.sign != 0)
             && let Some((slot, _)) = self.copy_transit(shipment.name)

@@ -16,6 +16,19 @@ pub(super) fn read_loss(view: &Replay<'_>, (site, item): RowKey) -> i64 {
     (view.rows().get(&key)).map_or(0, |value| decode_record(value).unwrap())
 }
 
+impl Truck {
+    /// Whether it has arrived with exactly the goods of `other`, while that was on the road.
+    fn may_be_taken_for(&self, other: &Self) -> bool {
+        let arrived = (self.lines.iter()).map(|&(item, _, quantity)| (item, quantity));
+        self.delivery.is_some_and(|(_, index)| {
+            other.dispatch < index && other.delivery.is_none_or(|(_, end)| end > index)
+        }) && arrived.eq(other
+            .lines
+            .iter()
+            .map(|&(item, quantity, _)| (item, quantity)))
+    }
+}
+
 impl World {
     /// A clerk acknowledges all that a node lists as lost of one row.
     pub(super) fn acknowledge_loss(&mut self) {
@@ -101,7 +114,9 @@ impl World {
             let is_other_trip = |other: &Truck| {
                 (&other.name, other.from) == (&truck.name, truck.from)
                     && other.dispatch != truck.dispatch
-                    && (truck.is_received_early || self.are_open_at_once(truck, other))
+                    && (truck.is_received_early
+                        || self.are_open_at_once(truck, other)
+                        || truck.may_be_taken_for(other))
             };
             let record = &self.records[truck.delivery?.1];
             (record.operation.to_string().contains("handoff.accept")
@@ -315,6 +330,16 @@ fn an_early_acceptance_does_not_end_another_of_three_open_trips() {
 #[test]
 fn a_repeated_resolution_of_an_outdated_acknowledgment_reopens_no_loss() {
     crate::check_seeds([3_030_012_823].into_iter());
+}
+
+#[test]
+fn a_contradicted_correction_of_a_delivery_flags_the_source_of_a_false_return() {
+    crate::check_seeds([3_030_062_290].into_iter());
+}
+
+#[test]
+fn a_short_acceptance_with_the_quantity_of_another_open_trip_flags_its_row() {
+    crate::check_seeds([3_030_082_051].into_iter());
 }
 
 #[test]
