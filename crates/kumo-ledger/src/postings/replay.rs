@@ -183,7 +183,7 @@ impl<'a> Replay<'a> {
         if entry.outcome.is_applied() {
             let (index, failure) = (self.index, Cell::new(None));
             let is_receipt_posted = |id, operation_index, operation: &Operation<'_>| {
-                (index.is_diverted_receipt_posted(id, operation_index, operation))
+                (index.is_diverted_receipt_posted(id, operation_index, operation, context.period()))
                     .map_err(|error| failure.set(Some(error)))
                     .unwrap_or(false)
             };

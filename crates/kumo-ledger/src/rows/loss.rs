@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::operation::ObservedReceipts;
 
-/// A row with more parts forgets the oldest acknowledged ones, and then the receipts of the oldest open ones.
+/// A row with more acknowledged parts forgets the oldest. With more open ones, it forgets the receipts of the oldest.
 const MAX_PART_COUNT: usize = 512;
 
 /// A quantity that was lost in transit.
@@ -25,6 +25,10 @@ pub struct LossParts {
     pub period: i64,
     /// What was withdrawn of losses whose acknowledgments have no part.
     excess_quantity: i64,
+    /// Whether it has forgotten an acknowledged part.
+    has_forgotten_acknowledgment: bool,
+    /// Whether it has forgotten the receipt of an open part.
+    has_forgotten_receipt: bool,
     /// Oldest first. An acknowledgment keeps its parts with the quantity 0.
     parts: Vec<LossPart>,
 }
@@ -86,7 +90,26 @@ impl LossParts {
     }
 
     /// Lowers the loss of `receipt` from `old_loss` to `new_loss`. Its open parts go first, and those of unknown receipts last.
-    pub(crate) fn withdraw_loss(&mut self, receipt: EntryId, old_loss: i64, new_loss: i64) {
+    ///
+    /// Returns whether the loss row may be wrong, because nothing shows whether that loss was acknowledged. An amendment's
+    /// draft finds the acknowledgments of rules version 5, but a withdrawal that `is_void` has no draft.
+    pub(crate) fn withdraw_loss(
+        &mut self,
+        receipt: EntryId,
+        [old_loss, new_loss]: [i64; 2],
+        is_void: bool,
+    ) -> bool {
+        let has_unknown_part = |is_open| {
+            (self.parts.iter()).any(|part| {
+                part.receipt.is_none() && part.is_open() == is_open && part.quantity > 0
+            })
+        };
+        let is_ambiguous = has_unknown_part(true)
+            && (self.has_forgotten_acknowledgment
+                || match self.has_forgotten_receipt {
+                    true => has_unknown_part(false),
+                    false => is_void,
+                });
         let own_parts = self
             .parts
             .iter()
@@ -109,13 +132,15 @@ impl LossParts {
                 !part.is_open(),
             )
         });
-        let mut remaining = old_loss - new_loss;
+        let (mut remaining, mut takes_unknown_part) = (old_loss - new_loss, false);
         for index in indexes {
             let part = &mut self.parts[index];
             let quantity = part.quantity.min(remaining);
+            takes_unknown_part |= quantity > 0 && part.receipt.is_none();
             (part.quantity, remaining) = (part.quantity - quantity, remaining - quantity);
         }
         self.excess_quantity = self.excess_quantity.saturating_add(remaining);
+        takes_unknown_part && is_ambiguous
     }
 
     /// Acknowledges `quantity` of the oldest open units that a writer saw with `receipts`, preferably a part that has
@@ -186,19 +211,26 @@ impl LossParts {
         quantity
     }
 
-    /// Removes the empty open parts, and the entries of those beyond [`MAX_PART_COUNT`].
+    /// Removes the empty open parts, and the entries of the acknowledged and the open ones beyond [`MAX_PART_COUNT`].
     pub(crate) fn compact_parts(&mut self) {
         self.parts
             .retain(|part| part.quantity > 0 || !part.is_open());
-        let mut excess_count = self.parts.len().saturating_sub(MAX_PART_COUNT);
+        let open_count = self.parts.iter().filter(|part| part.is_open()).count();
+        let mut excess_counts = [
+            (self.parts.len() - open_count).saturating_sub(MAX_PART_COUNT),
+            // Their sum needs a part too.
+            open_count.saturating_sub(MAX_PART_COUNT) + usize::from(open_count > MAX_PART_COUNT),
+        ];
+        self.has_forgotten_acknowledgment |= excess_counts[0] > 0;
+        let open_quantity = self.sum_open_parts(None);
         self.parts.retain(|part| {
-            let is_removed = excess_count > 0 && !part.is_open();
-            excess_count -= usize::from(is_removed);
-            !is_removed
+            let excess_count = &mut excess_counts[usize::from(part.is_open())];
+            let is_kept = *excess_count == 0;
+            *excess_count = excess_count.saturating_sub(1);
+            is_kept
         });
-        if self.parts.len() > MAX_PART_COUNT {
-            let open_quantity = self.sum_open_parts(None);
-            self.parts.drain(..=self.parts.len() - MAX_PART_COUNT);
+        if open_count > MAX_PART_COUNT {
+            self.has_forgotten_receipt = true;
             self.add_loss(None, open_quantity - self.sum_open_parts(None));
             self.parts.rotate_right(1);
         }

@@ -6,7 +6,7 @@ use kumo_view::{Reason, Slot};
 use super::{Executor, describe_stock};
 use crate::operation::{Movement, MovementKind, Observed, ObservedReceipts};
 use crate::reason::INSUFFICIENT_STOCK;
-use crate::rows::{LossParts, StockKey, Table};
+use crate::rows::{LossParts, RecountCauses, StockKey, Table};
 
 /// Returns the receipts that the writer of `movement` saw, if it is an acknowledgment that records them in `observed`.
 fn find_observed_receipts<'a>(
@@ -76,8 +76,8 @@ impl Executor<'_> {
         for (key, delta) in movement.loss_postings(self.context.rules_version()) {
             match sign {
                 _ if !self.has_rules_6() => self.add_to_loss_row(key, movement, sign, delta),
-                1 => self.replace_loss(id, key, [0, delta], receipts),
-                -1 => self.replace_loss(id, key, [delta, 0], receipts),
+                1 => self.replace_loss(id, key, [0, delta], receipts, false),
+                -1 => self.replace_loss(id, key, [delta, 0], receipts, true),
                 _ => {}
             }
         }
@@ -94,7 +94,7 @@ impl Executor<'_> {
             [old, new].map(|movement| movement.loss_postings(self.context.rules_version()).next());
         if let Some((key, _)) = postings[0].or(postings[1]) {
             let deltas = postings.map(|posting| posting.map_or(0, |(_, delta)| delta));
-            self.replace_loss(id, key, deltas, None);
+            self.replace_loss(id, key, deltas, None, false);
         }
     }
 
@@ -128,12 +128,17 @@ impl Executor<'_> {
         key: StockKey<'_>,
         [old, new]: [i64; 2],
         receipts: Option<ObservedReceipts<'_>>,
+        is_void: bool,
     ) {
         let (slots, mut parts) = self.read_loss_parts(key);
         let (visible_loss, is_acknowledgment) = (parts.sum_open_parts(receipts), old.min(new) < 0);
         match (is_acknowledgment, new >= old) {
             (false, true) => parts.add_loss(Some(id), new - old),
-            (false, false) => parts.withdraw_loss(id, old, new),
+            (false, false) => {
+                if parts.withdraw_loss(id, [old, new], is_void) {
+                    self.flag_stock(key, RecountCauses::DECISION);
+                }
+            }
             (true, true) => parts.reduce_acknowledgment(id, -old, -new),
             (true, false) if old - new > visible_loss => {
                 self.reject_acknowledgment(key, visible_loss)

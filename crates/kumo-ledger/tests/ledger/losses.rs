@@ -1,5 +1,6 @@
 //! Acknowledgments cover the losses that their writers saw, and no others.
 
+use kumo_ledger::rows::RecountCauses;
 use serde_json::{Value, json};
 
 use crate::fixture::*;
@@ -168,6 +169,7 @@ fn known_issue_the_reversal_of_an_acknowledged_loss_of_rules_5_takes_another_of_
     lose_rice(&mut view, "B", 7);
     view.raise_rules();
     view.write("ana", build_decision("entry.reverse", &receipt));
+    assert_eq!(view.get_state("south").1, RecountCauses::DECISION);
     assert_eq!(
         view.get_loss(),
         Some(7),
@@ -205,13 +207,28 @@ fn withdrawal_of_an_acknowledged_loss_leaves_512_open_ones() {
 }
 
 #[test]
-#[should_panic(expected = "the withdrawal takes other losses")]
-fn known_issue_a_withdrawal_takes_the_oldest_of_more_than_512_open_losses() {
+fn withdrawal_of_an_acknowledged_loss_leaves_more_than_512_open_ones() {
     assert_eq!(
         withdraw_old_loss(520),
         Some(520),
         "the withdrawal takes other losses"
     );
+}
+
+#[test]
+fn withdrawal_flags_a_row_that_has_forgotten_acknowledged_and_open_losses() {
+    let mut view = View::new().with_stock(200_000);
+    let [_, receipt] = lose_rice(&mut view, "A", 10);
+    view.write("ana", build_acknowledgment(10));
+    for index in 0..1040 {
+        lose_rice(&mut view, &format!("B{index}"), 1);
+        if index < 520 {
+            view.write("ana", build_acknowledgment(1));
+        }
+    }
+    assert!(view.get_state("south").1.is_empty());
+    view.write("ana", build_amendment(&receipt, "quantity", 100));
+    assert_eq!(view.get_state("south").1, RecountCauses::DECISION);
 }
 
 #[test]

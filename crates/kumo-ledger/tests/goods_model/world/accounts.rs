@@ -343,6 +343,11 @@ fn a_short_acceptance_with_the_quantity_of_another_open_trip_flags_its_row() {
 }
 
 #[test]
+fn a_replay_of_one_site_ignores_the_row_of_a_much_later_correction() {
+    crate::check_seeds([3_031_009_164].into_iter());
+}
+
+#[test]
 fn each_check_fails_under_rules_5() {
     let mut missing_prefixes = vec!["transit:", "losses:", "sound history:", "Merged:"];
     for seed in FIRST_DELIVERY_SEED..FIRST_DELIVERY_SEED + 5_000 {
