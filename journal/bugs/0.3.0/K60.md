@@ -10,6 +10,8 @@
 - **Cost:** One permanent log for each start of a hub that writes after a loss. The hub's bundles omit the detached entries, since an import would fail on them.
   If they return unconfirmed, they follow the hub's later writes.
 - **Open:** An own unconfirmed write that is in the backup, or that follows an undetected restore of an image. New writes must follow it, so detaching it would stage them all.
+- **Failed attempt for that:** Detaching own logs too, in the simulator. The hub caught up and had the right stock, but took the detached write for damage. It advised a waiver
+  of a log that was confirmed whole, and a device's next write was still unconfirmed after 60 s, for a cause that was not traced. That is worse than a hub that says that it is behind.
 - **Tests:** `restored_hubs_detach_an_entry_of_a_retired_log_and_catch_up_from_pruned_devices` and `a_restored_only_hub_that_writes_offline_catches_up_from_pruned_devices`
   each fail without their half of the fix. `a_detached_entry_counts_once_after_the_hub_imports_the_history_of_its_log` runs both executions. The rest is
   `known_issue_an_only_hub_whose_backup_has_an_own_unconfirmed_write_stays_behind_pruned_devices`.
