@@ -4,6 +4,7 @@ A model tester found it on dbf69b5f.
 
 - **How it showed.** With more than 64 unlimited devices, the first stock at a truck's own site made it return its shares at every camp.
 - **Cause.** That request listed only the own site.
-- **Fix.** It keeps the other sites, and drops the oldest if there are more than four.
+- **Fix.** Every request lists the node's own site, also before that has stock. Its first stock then needs no request.
+- **Failed attempt.** Keeping the other sites in that request left a moved tablet with the shares of its former camp, which an existing test caught.
 - **Tests.** `fault_tests/upgrades/own_site_request_drops_other_shares.py` failed first.
 - **Cost.** None.

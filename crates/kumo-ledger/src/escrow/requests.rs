@@ -46,11 +46,7 @@ pub(crate) fn plan_request(
         && is_missing(site, &sites)
         && list_stock_sites(rows)?.contains(site)
     {
-        sites.insert(0, site);
-        if sites.len() > MAX_REQUESTED_SITE_COUNT {
-            sites.remove(1);
-        }
-        return Ok(Some(encode_request(&writer.name, &sites)));
+        return Ok(Some(encode_request(&writer.name, &[site])));
     }
     let operations = decode_operations(refused_entry).unwrap_or_default();
     let refused_site = operations
@@ -66,7 +62,14 @@ pub(crate) fn plan_request(
         Some(site) if list_stock_sites(rows)?.contains(site) => sites.push(site),
         _ => return Ok(None),
     }
-    if sites.len() > MAX_REQUESTED_SITE_COUNT {
+    // A request that lacks the node's site means that the node has moved, so list it even before it has stock.
+    if let Some(site) = own_site
+        && (1..=crate::MAX_NAME_BYTES).contains(&site.len())
+        && !sites.contains(&site)
+    {
+        sites.insert(0, site);
+    }
+    while sites.len() > MAX_REQUESTED_SITE_COUNT {
         sites.remove(usize::from(Some(sites[0]) == own_site));
     }
     Ok(Some(encode_request(&writer.name, &sites)))
