@@ -125,17 +125,14 @@ impl Preparer<'_> {
         is_prompt: bool,
     ) -> bool {
         let variance = row.last_count.variance();
-        // The row stores no variance of the counts before the last.
-        let has_earlier_count = row.count_since(row.counts, self.executor.period - 1) > 1;
+        let may_precede_earlier_count = row.last_count.may_earlier_count_include(delta);
         if row.counted_at() > Some(max_time) && row.last_count.has_doubtful_history() {
-            return match has_earlier_count {
+            // The count includes a larger outflow only together with an inflow, which then sets the flag.
+            return (variance != 0 && (delta > 0 || variance <= delta))
                 // A flag stops a protected row, so a recount must end the flags of claims. Their goods leave only after a response.
-                true => variance != 0 || !is_prompt,
-                // The count includes a larger outflow only together with an inflow, which then sets the flag.
-                false => variance != 0 && (delta > 0 || variance <= delta),
-            };
+                || (may_precede_earlier_count && (variance != 0 || !is_prompt));
         }
-        has_earlier_count
+        may_precede_earlier_count
             || (row.last_count.get_included_changes())
                 .is_some_and(|[min, max]| (min..=max).contains(&delta))
     }
@@ -154,8 +151,10 @@ impl Preparer<'_> {
             && count.occurred_at.is_none()
             && observed.client_instance.is_none()
             && row.count_since(row.reports, period - 1) > 0
-            && (self.get_lost_attempt_time())
-                .is_some_and(|time| self.now() <= time + MAX_RECORDING_DELAY_SECONDS);
+            && self.get_lost_attempt_time().is_some_and(|time| {
+                // A later one that changes no balance must be able to clear a flag.
+                self.now() <= time + MAX_RECORDING_DELAY_SECONDS || count.counted != row.quantity()
+            });
         count.observed_balance = shown_quantity.or(Some(row.balance));
         observed.has_unconfirmed_clock = self.view.has_unconfirmed_clock;
         let instance = observed.client_instance.take();

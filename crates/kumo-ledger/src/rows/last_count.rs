@@ -4,7 +4,7 @@
 
 use kumo_log::codec::{decode_zigzag, encode_zigzag};
 
-use crate::{MAX_CLOCK_DIFFERENCE_SECONDS, MAX_RECORDING_DELAY_SECONDS};
+use crate::{MAX_CLOCK_DIFFERENCE_SECONDS, MAX_RECORDING_DELAY_SECONDS, SECONDS_PER_DAY};
 
 /// The most that the timestamp of a movement exceeds that of a count which includes it, if both clocks are confirmed.
 pub(crate) const RECORDING_MARGIN_SECONDS: u64 =
@@ -18,6 +18,10 @@ const VARIANCE_OFFSET: u32 = 8;
 const MAX_OUTFLOW_BITS: u32 = 15;
 /// Like [`MAX_OUTFLOW_BITS`], if the last exact count also cleared a cause that no order of the entries explains.
 const DOUBTFUL_HISTORY: u32 = MAX_OUTFLOW_BITS + 1;
+/// The bits of the stored time below the [`EarlierVariances`]. They hold [`MAX_TIME`](crate::MAX_TIME).
+const TIME_BITS: u32 = 38;
+/// For how many days, counted by midnights, a row remembers the variance of a count before its last.
+const VARIANCE_LIFETIME_DAYS: u64 = 31;
 
 bitflags::bitflags! {
     #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -55,6 +59,30 @@ fn compute_outflow_bits(delta: i64) -> u32 {
     (u64::BITS - delta.min(0).unsigned_abs().leading_zeros()).min(MAX_OUTFLOW_BITS)
 }
 
+/// From rules version 6 on, what the counts before a row's last one may include.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+struct EarlierVariances {
+    /// The days after the last count until the newest expires, or 0 if there is none.
+    remaining_days: u64,
+    /// The [bit length](compute_outflow_bits) of the largest outflow that one may include.
+    outflow_bits: u32,
+}
+
+impl EarlierVariances {
+    #[inline(always)]
+    fn from_integer(value: u64) -> Self {
+        Self {
+            remaining_days: value % (VARIANCE_LIFETIME_DAYS + 1),
+            outflow_bits: (value / (VARIANCE_LIFETIME_DAYS + 1)) as u32,
+        }
+    }
+
+    #[inline(always)]
+    fn to_integer(self) -> u64 {
+        u64::from(self.outflow_bits) * (VARIANCE_LIFETIME_DAYS + 1) + self.remaining_days
+    }
+}
+
 /// What a stock row stores of its last count.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct LastCount {
@@ -66,6 +94,7 @@ pub(crate) struct LastCount {
     /// From rules version 6 on, what the count found beyond the records, and no later entry explains. A row
     /// keeps it for two periods.
     variance: i64,
+    earlier: EarlierVariances,
 }
 
 impl LastCount {
@@ -75,12 +104,17 @@ impl LastCount {
         state: CountState::empty(),
         outflow_bits: 0,
         variance: 0,
+        earlier: EarlierVariances {
+            remaining_days: 0,
+            outflow_bits: 0,
+        },
     };
 
     #[inline(always)]
     pub fn from_integers([time, details]: [u64; 2]) -> Self {
         Self {
-            time,
+            time: time % (1 << TIME_BITS),
+            earlier: EarlierVariances::from_integer(time >> TIME_BITS),
             state: CountState::from_bits_truncate(details as u8),
             outflow_bits: u32::from(details as u8 >> STATE_BITS),
             variance: decode_zigzag(details >> VARIANCE_OFFSET),
@@ -90,7 +124,7 @@ impl LastCount {
     #[inline(always)]
     pub fn to_integers(self) -> [u64; 2] {
         [
-            self.time,
+            self.earlier.to_integer() << TIME_BITS | self.time,
             encode_zigzag(self.variance) << VARIANCE_OFFSET
                 | u64::from(self.outflow_bits) << STATE_BITS
                 | u64::from(self.state.bits()),
@@ -167,7 +201,39 @@ impl LastCount {
             state,
             outflow_bits,
             variance: 0,
+            earlier: self.earlier,
         };
+    }
+
+    /// Records that `count`, which is now the last one, has replaced `previous`. `was_flagged` says whether the row needed a recount.
+    pub fn record_previous_count(&mut self, previous: Self, count: Recording, was_flagged: bool) {
+        let outflow_bits = if !previous.has_unknown_variance() {
+            (previous.get_included_changes()).map(|_| previous.outflow_bits)
+        } else if previous.has_doubtful_history() || !was_flagged {
+            // It was an exact recount, or a reconcile has corrected its variance.
+            (previous.variance != 0).then(|| compute_outflow_bits(previous.variance))
+        } else {
+            Some(MAX_OUTFLOW_BITS)
+        };
+        let mut earlier = previous.earlier;
+        if let Some(outflow_bits) = outflow_bits {
+            earlier.remaining_days = VARIANCE_LIFETIME_DAYS;
+            earlier.outflow_bits = earlier.outflow_bits.max(outflow_bits);
+        }
+        if !previous.has_unconfirmed_clock(count) {
+            let [start, end] = [previous.time, self.time].map(|time| time / SECONDS_PER_DAY);
+            earlier.remaining_days =
+                (earlier.remaining_days).saturating_sub(end.saturating_sub(start));
+        }
+        self.earlier = match earlier.remaining_days {
+            0 => EarlierVariances::default(),
+            _ => earlier,
+        };
+    }
+
+    /// Whether a recent count before this one may include a change of `delta`. It includes a larger outflow only together with an inflow.
+    pub fn may_earlier_count_include(&self, delta: i64) -> bool {
+        self.earlier.remaining_days > 0 && compute_outflow_bits(delta) <= self.earlier.outflow_bits
     }
 
     /// Records a count whose variance is unknown, and that may precede the last one.

@@ -41,7 +41,7 @@ impl Executor<'_> {
         recording.occurred_at = count
             .occurred_at
             .map(|time| time.min(recording.recorded_at));
-        let previous_count = row.last_count;
+        let (previous_count, was_flagged) = (row.last_count, row.needs_recount());
         let was_concurrent = row.causes.contains(RecountCauses::CONCURRENT);
         let mut variance = 0;
         // No balance or reconcile uses any other rejected count, so it includes no movement.
@@ -78,6 +78,9 @@ impl Executor<'_> {
                 row.balance = self.add_quantity(row.balance, variance);
                 self.record_effect(count.stock, [variance; 2]);
             }
+        }
+        if is_recorded && self.has_rules_6() {
+            (row.last_count).record_previous_count(previous_count, recording, was_flagged);
         }
         let time = recording.occurred_at.unwrap_or(recording.recorded_at);
         if is_recorded

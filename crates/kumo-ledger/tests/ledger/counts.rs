@@ -294,11 +294,18 @@ fn a_retry_of_a_lost_attempt_flags_a_row_whose_count_may_include_it() {
     }
 }
 
+/// Writes a count as a node that has lost no data does.
+fn write_new_count(view: &mut View, writer: &str, counted: u64) {
+    let time_ms = view.lost_attempt_time_ms.take();
+    view.write(writer, build_count(counted));
+    view.lost_attempt_time_ms = time_ms;
+}
+
 /// Counts each of `quantities` an hour apart, and returns the row's state after an issue of 10 that follows each.
 fn issue_after_counts(view: &mut View, quantities: &[u64]) -> Vec<(i64, RecountCauses)> {
     let issue_after_count = |&counted| {
         view.timestamp_ms += 3_600_000;
-        view.write("admin", build_count(counted));
+        write_new_count(view, "admin", counted);
         view.timestamp_ms += 3_600_000;
         view.confirm_entries();
         view.write("admin", build_issue(10));
@@ -333,6 +340,40 @@ fn a_recount_without_a_variance_ends_the_flags_of_protected_claims() {
 }
 
 #[test]
+fn an_earlier_count_flags_a_possible_retry_only_if_its_variance_may_include_it() {
+    for (quantities, is_flagged) in [
+        (&[100, 100, 100][..], false),
+        (&[95, 95, 95], false),
+        (&[90, 90, 90], true),
+        (&[70, 69, 69], true),
+    ] {
+        let mut view = count_before_retry(quantities);
+        view.write("ana", build_issue(10));
+        let (_, causes) = view.get_state("north");
+        assert_eq!(!causes.is_empty(), is_flagged, "{quantities:?}");
+    }
+    let mut view = count_before_retry(&[120, 120]);
+    view.write("ana", build_stock("receive", json!({"quantity": 20})));
+    assert_eq!(view.get_state("north").1, RecountCauses::UNCERTAIN_TIME);
+}
+
+#[test]
+fn a_row_remembers_the_variance_of_an_earlier_count_for_30_days() {
+    for (day_count, is_flagged) in [(30, true), (32, false)] {
+        let mut view = View::new().with_stock(100);
+        for _ in 0..=day_count {
+            view.timestamp_ms += 86_400_000;
+            view.write("bo", build_count(70));
+        }
+        view.timestamp_ms += 3_600_000;
+        view.lost_attempt_time_ms = Some(view.timestamp_ms);
+        view.write("ana", build_issue(10));
+        let (_, causes) = view.get_state("north");
+        assert_eq!(!causes.is_empty(), is_flagged, "{day_count}");
+    }
+}
+
+#[test]
 fn a_first_count_without_a_variance_ends_the_flags_of_possible_retries() {
     let mut view = count_before_retry(&[]);
     view.write(
@@ -349,7 +390,7 @@ fn a_first_count_without_a_variance_ends_the_flags_of_possible_retries() {
 fn count_after_return(earlier_quantities: &[u64], counted: u64) -> View {
     let mut view = count_before_retry(earlier_quantities);
     view.timestamp_ms += 3_600_000;
-    view.write("bo", build_count(counted));
+    write_new_count(&mut view, "bo", counted);
     view.timestamp_ms += 3_600_000;
     view
 }
@@ -394,6 +435,21 @@ fn a_retry_of_a_lost_count_without_a_form_flags_its_row() {
     let mut view = count_before_retry(&[]);
     view.write("ana", build_count(90));
     assert_eq!(view.get_state("north"), (90, RecountCauses::STALE_COUNT));
+}
+
+#[test]
+fn a_late_retry_of_a_lost_count_flags_its_row_until_a_count_finds_no_variance() {
+    let mut view = count_before_retry(&[]);
+    view.write("bo", build_issue(30));
+    for (counted, expected) in [
+        (100, RecountCauses::STALE_COUNT),
+        (70, RecountCauses::STALE_COUNT),
+        (70, RecountCauses::empty()),
+    ] {
+        view.timestamp_ms += 3_600_000;
+        view.write("ana", build_count(counted));
+        assert_eq!(view.get_state("north"), (counted as i64, expected));
+    }
 }
 
 #[test]

@@ -3,7 +3,9 @@
 use kumo_view::ViewKind;
 
 use super::{
-    idempotency::{IssuedKey, has_earlier_attempt, records::count_known_requests},
+    idempotency::{
+        IssuedKey, has_earlier_attempt, has_reloaded_short_tag, records::count_known_requests,
+    },
     pending_loss::may_lack_own_writes,
     readiness::Readiness,
     writer::{LocalWriter, OwnLog},
@@ -47,7 +49,9 @@ pub(crate) fn qualify_refusal(
     if !(may_lack_own_writes(storage, writer, readiness)
         || (issued.as_ref()).is_some_and(|issued| issued.precedes_loss(storage))
         || lacks_keys()
-        || shows_attempt())
+        || shows_attempt()
+        || (matches!(error, RequestError::ItemCount(0))
+            && has_reloaded_short_tag(storage, &env.key(), idempotency)))
     {
         return error;
     }

@@ -39,6 +39,12 @@ impl Fingerprint {
         Self(wide.tag.to_le_bytes(), [wide.key_hash[0], wide.key_hash[1]])
     }
 
+    /// Returns each fingerprint that an operation with the short `tag` can have. There are 32,768.
+    pub fn iter_short_forms(tag: u32) -> impl Iterator<Item = Self> {
+        let hashes = (0..=u64::from(u16::MAX)).step_by(2);
+        hashes.map(move |hash| TaggedRequest::from_short_tag(tag, hash, 0).to_fingerprint())
+    }
+
     /// Returns the fingerprint that `operation` with `request` gives its write, and its index in that write.
     ///
     /// All operations of a write give the same one, except for a first operation with a short tag. That of a

@@ -159,3 +159,36 @@ fn known_issue_a_wiped_offline_device_refuses_a_value_under_a_new_key_of_a_clien
         "the offline device refuses a new write"
     );
 }
+
+#[test]
+#[should_panic(expected = "the repetition is not reversed")]
+fn known_issue_a_retry_is_not_reversed_after_a_later_amendment() {
+    let (mut hub, mut device) = start_pair("6", &[]);
+    let post_item = |device: &TestNode, item: &str| {
+        post_with_key(device, item, &build_receive("north", item, 10)).expect_ok()["id"].take()
+    };
+    let items = ["amended", "plain"];
+    let [amended, _] = items.map(|item| post_item(&device, item));
+    let relay = wipe_behind_relay(&mut hub, &mut device);
+    for item in items {
+        post_item(&device, item);
+    }
+    wait_until("the relay has the retries", || {
+        relay.get_quantities("")["north/plain/"] == 20
+    });
+    assert!(device.terminate());
+    hub.start(&[]);
+    hub.wait_until_ready();
+    wait_until("the retries are confirmed", || {
+        hub.get_quantities("?view=confirmed")["north/plain/"] == 20
+    });
+    let amendment =
+        json!({"type": "entry.amend", "id": amended, "item": "amended", "quantity": 12});
+    hub.write_confirmed(&[amendment]);
+    device.start(&["--peer", &hub.listen_address]);
+    wait_until("the other retry is reversed", || {
+        hub.get_quantities("?view=confirmed")["north/plain/"] == 10
+    });
+    let quantity = &hub.get_quantities("")["north/amended/"];
+    assert_eq!(quantity, 12, "the repetition is not reversed");
+}

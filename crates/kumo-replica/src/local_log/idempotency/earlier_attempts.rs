@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 
-use kumo_log::{Entries, EntryId, PublicKey, Request};
+use kumo_log::{Entries, EntryId, Hash, PublicKey, Request};
 use kumo_sync::replication::LogRange;
 use kumo_view::{Fingerprint, Reason, ViewError, ViewReader, WideTag, WriteGuard, request_lookup};
 
@@ -13,7 +13,10 @@ use super::{
 use crate::{
     Idempotency, Reply, RequestError,
     context::storage::ChainStorage,
-    local_log::writer::{MAX_WRITE_OPERATIONS, Write},
+    local_log::{
+        pending_loss::read_resume_time_ms,
+        writer::{MAX_WRITE_OPERATIONS, Write},
+    },
 };
 
 impl RequestEncoder {
@@ -225,7 +228,7 @@ pub(crate) fn has_earlier_attempt(
     let wide = WideTag::from_hashes(&hash_key(member, &key), &request_hash);
     let narrow = Request::from_client_hash(&request_hash, 1, 0, false);
     let fingerprint = Fingerprint::from_operation(view.application(), narrow, &[]);
-    let narrow_tag = u32::from_le_bytes(std::array::from_fn(|index| request_hash.0[index]));
+    let narrow_tag = compute_narrow_tag(&request_hash);
     Ok(
         (records::list_reloaded_uses(storage, wide).iter()).any(|(_, has_body)| *has_body)
             || fingerprint.is_some_and(|(fingerprint, _)| {
@@ -234,4 +237,22 @@ pub(crate) fn has_earlier_attempt(
             || request_lookup::list_body_tags(view, member, wide.key_hash)?.contains(&wide.tag)
             || request_lookup::has_narrow_tag(view, member, narrow_tag)?,
     )
+}
+
+/// Whether a reload after a loss of data shows an attempt with a short tag, if the write's first operation is unknown.
+/// That takes 32,768 lookups.
+pub(crate) fn has_reloaded_short_tag(
+    storage: &ChainStorage,
+    member: &PublicKey,
+    idempotency: Idempotency,
+) -> bool {
+    let tag = compute_narrow_tag(&hash_request(member, idempotency));
+    !Idempotency::is_issued_key(&idempotency.key)
+        && read_resume_time_ms(storage).is_some()
+        && Fingerprint::iter_short_forms(tag)
+            .any(|fingerprint| !records::list_reloaded_attempts(storage, fingerprint).is_empty())
+}
+
+fn compute_narrow_tag(request_hash: &Hash) -> u32 {
+    u32::from_le_bytes(std::array::from_fn(|index| request_hash.0[index]))
 }

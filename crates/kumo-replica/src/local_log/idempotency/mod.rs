@@ -21,7 +21,10 @@ use kumo_view::{
     encode_late_use, request_lookup,
 };
 
-pub(super) use self::{earlier_attempts::has_earlier_attempt, issued_key::IssuedKey};
+pub(super) use self::{
+    earlier_attempts::{has_earlier_attempt, has_reloaded_short_tag},
+    issued_key::IssuedKey,
+};
 use super::{pending_loss::read_resume_time_ms, writer::Write};
 use crate::{
     Idempotency, RequestError,
