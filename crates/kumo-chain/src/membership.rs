@@ -406,7 +406,15 @@ impl Membership {
                 break;
             }
         }
-        (self.settings.periods).get_periods_at(rules_start, checkpoint_count)
+        let raise_counts = self.settings.rules_versions.iter().map(|&(count, _)| count);
+        let last_raise_count = raise_counts
+            .filter(|&count| count <= checkpoint_count)
+            .max();
+        (self
+            .settings
+            .periods
+            .get_periods_at(rules_start, checkpoint_count))
+        .with_last_raise(last_raise_count.unwrap_or(0))
     }
 
     /// The starts of all periods.

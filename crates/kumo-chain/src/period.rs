@@ -52,6 +52,9 @@ pub struct Periods {
     #[serde(skip)]
     starts: Arc<Vec<u64>>,
     position: Position,
+    /// The checkpoint count of the last raise of the rules, if it is known.
+    #[serde(skip)]
+    last_raise_count: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -86,13 +89,28 @@ impl Periods {
             gap_end: 0,
             is_enabled: true,
         };
-        Self { starts, position }
+        Self {
+            starts,
+            position,
+            last_raise_count: None,
+        }
     }
 
     /// Adds a **gap**: writers with fewer than `checkpoint_count` checkpoints may have seen entries that the order lacks.
     pub fn with_gap(mut self, checkpoint_count: u64) -> Self {
         self.position.gap_end = checkpoint_count;
         self
+    }
+
+    /// Records that the present rules version applies from `checkpoint_count` on, whether or not it has restarted the periods.
+    pub fn with_last_raise(mut self, checkpoint_count: u64) -> Self {
+        self.last_raise_count = Some(checkpoint_count);
+        self
+    }
+
+    /// Whether a view with `checkpoint_count` checkpoints is known to have the present rules version.
+    pub fn follows_last_raise(&self, checkpoint_count: u64) -> bool {
+        !self.is_in_gap() && (self.last_raise_count).is_some_and(|count| count <= checkpoint_count)
     }
 
     /// The fewest checkpoints of a view that is in the current period, and follows every gap.

@@ -246,6 +246,23 @@ fn only_the_first_of_a_promotion_and_a_concurrent_raise_of_the_rules_applies() {
 }
 
 #[test]
+fn the_periods_have_the_count_of_a_raise_that_does_not_restart_them() {
+    let genesis = Genesis {
+        application: "kumo-ledger".into(),
+        rules_version: 5,
+        ..create_chain(Parameters::default()).genesis().clone()
+    };
+    let chain = ChainState::new(genesis).unwrap();
+    let request = build_request(&chain, Change::SetRulesVersion(6));
+    let periods = confirm_requests(&chain, &[request]).0.get_periods_at(1);
+    assert_eq!(periods.rules_start(), 0);
+    assert_eq!(
+        [0, 1].map(|count| periods.follows_last_raise(count)),
+        [false, true]
+    );
+}
+
+#[test]
 fn the_first_checkpoint_raises_the_protocol_version_and_rejects_entries_of_format_1() {
     let first = create_chain(Parameters::FIRST);
     let requests = [

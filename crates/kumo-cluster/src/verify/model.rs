@@ -34,6 +34,8 @@ pub(crate) struct Model {
     period_length: u64,
     /// The checkpoint counts at which the periods of `rules_version` start.
     period_starts: Vec<u64>,
+    /// The checkpoint count from which `rules_version` applies.
+    last_raise_count: u64,
     checkpoint_count: u64,
     confirmed_length: u64,
 }
@@ -55,6 +57,7 @@ impl Model {
                 .collect(),
             period_length,
             period_starts: vec![0],
+            last_raise_count: 0,
             checkpoint_count: 0,
             confirmed_length: 0,
         }
@@ -98,7 +101,11 @@ impl Model {
         changes
             .into_iter()
             .for_each(|change| self.apply_change(change));
-        self.periods = Periods::from_starts(self.period_starts.iter().copied());
+        if self.rules_version != previous.rules_version {
+            self.last_raise_count = self.checkpoint_count;
+        }
+        self.periods = Periods::from_starts(self.period_starts.iter().copied())
+            .with_last_raise(self.last_raise_count);
         self.replay.finish_checkpoint_between(
             [&previous, &self.build_writer("")],
             confirmed_length - previous_length,

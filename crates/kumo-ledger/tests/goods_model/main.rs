@@ -122,6 +122,11 @@ fn a_rejected_join_hides_no_concurrent_movement_from_a_count() {
     check_seeds([40_070_432].into_iter());
 }
 
+#[test]
+fn a_first_attempt_flags_its_row_two_periods_after_a_retry_under_rules_5() {
+    check_seeds([3_031_018_511].into_iter());
+}
+
 fn read_seeds() -> Range<u64> {
     let text =
         std::env::var("KUMO_SEEDS").expect("KUMO_SEEDS must be a range, such as 1000..51000");

@@ -135,7 +135,10 @@ impl IssuedRequest {
             return Attempt::First;
         }
         // A late use follows the end of its key's process, so none of request version 1 has a key of a process that saw version 2.
-        if self.issue_count.is_none() && request_version > 1 && context.writer_period() >= 0 {
+        if self.issue_count.is_none()
+            && request_version > 1
+            && periods.follows_last_raise(context.checkpoint_count)
+        {
             return Attempt::First;
         }
         // A log uses each of its numbers once, so only a late use can precede an old backlog's.
