@@ -10,7 +10,7 @@
 - **Cost:** For 8 days after a loss, undated writes under a client's key flag a row again after each routine count, unless that is the row's only recent count and has no variance.
   A flag stops a protected row until its recount. The 8 days restart once for a node that first compares its clock much later, such as an only hub that gets a second one.
 - **Second fix:** A retry counted twice with no flag if it followed the recount of a flagged row, and an earlier count had absorbed its goods. The node sees the same entries
-  and the same request if the write is new, so it now flags every such write on a row with an earlier count in the last two periods. For 8 days, no recount then clears such a row for longer than
+  and the same request if the write is new, so it now flags every such write on a row whose earlier count may include it ([clerks7](clerks7.md)). For 8 days, no recount then clears such a row for longer than
   the next undated write under a client's key. A completed outflow or a delivery stops a protected row each time.
 - **What remains:** A claim of protected stock sets no flag after a recount without a variance. Flagging it would stop the row after every issue for 8 days. Its goods leave only after a response,
   so it counts twice only if the client repeats a request that was answered. `known_issue_a_retried_claim_whose_goods_have_left_counts_twice_after_a_recount` shows it.

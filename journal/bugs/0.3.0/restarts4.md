@@ -7,7 +7,8 @@
 - **Fix:** The reload pairs any two attempts with one wide tag. A search of history, on a hub if the device has pruned either, compares their entries, so no record needs the
   write's length. It reverses the later one if both counted, unless a void or an amendment of either follows that one in the order.
 - **Open:** After such a decision, both stay, with the flag. A clerk who reverses the first attempt may cancel the repetition, or a write that was wrong.
-  The entries are equal in both executions, and the right stock differs.
+  The entries are equal in both executions, and the right stock differs. An amendment may likewise correct one attempt, or their sum.
+  `known_issue_a_retry_is_not_reversed_after_a_later_amendment` shows it.
 - **The lead about the retry's receipt:** An amendment of a reversed retry is `not_found`, which changes nothing. The reversal's `note` now names the attempt to amend.
 - **Cost:** One query per pair after each reload, and up to 2^22 entries of history if an attempt has a decision. A pair that is older than that and than the previous period keeps its flag.
 - **Tests:** `a_retry_is_reversed_after_a_second_wipe_unless_a_clerk_may_have_cancelled_it`, and `fault_tests/restarts/repeated_write_is_not_reversed.py` with and without `--amended`
