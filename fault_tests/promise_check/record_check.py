@@ -1465,6 +1465,23 @@ class Checker:
             for record in self.by_node[node]
         )
 
+    def is_awaiting_grant(self, record):
+        """Whether the node's last read lacked a grant of the writer role that was requested by then, and shown within 3 s."""
+        node, reads = record["node"], [other for other in self.by_node[record["node"]] if "lengths" in other]
+        earlier_length = next((read["lengths"][0] for read in reversed(reads) if read["end"] < record["start"]), 0)
+        roles = [(length, "writer" in members.get(node, ())) for length, members in self.membership_history]
+        grant_lengths = [
+            length for (_, had_role), (length, has_role) in itertools.pairwise(roles) if has_role and not had_role
+        ]
+        later_length = next((read["lengths"][0] for read in reads if read["start"] > record["end"] + 3), 0)
+        is_requested = any(
+            change["start"] < record["end"]
+            and (change["status"] != 200 or (change["result"] or {}).get("position", 0) >= earlier_length)
+            and any(name == node and "writer" in new_roles for name, new_roles in change["changes"])
+            for change in self.by_kind["member"]
+        )
+        return is_requested and any(earlier_length < length <= later_length for length in grant_lengths)
+
     def explain_catching_up(self, record):
         """A loss excuses the wait only until the process accepts a write, or for a hub's reads until it has a quorum."""
         node, start = record["node"], record["start"]
@@ -1498,6 +1515,8 @@ class Checker:
             return labels.HUB_CATCH_UP
         if not self.has_accepted_write(node, start) and self.has_fault(node, 0, record["end"], LOSS_FAULTS):
             return labels.CATCH_UP
+        if record["kind"] == "write" and self.is_awaiting_grant(record):
+            return labels.PENDING_GRANT
         if any(
             fault["fault"] == "damage" and "while running" in (fault["detail"] or "") and fault["start"] < start
             for fault in self.node_faults[node]

@@ -27,6 +27,7 @@ COUNTED_CLAIM = "ledger.md, Stock: a claim fails after a concurrent count has de
 BUNDLE_GAP = "operations.md, A site with no link: the exporter or the importer lacks earlier checkpoints"
 HISTORY_FETCH = "api.md, Errors: a hub still fetches old entries or outcomes"
 LOST_CHECKPOINT = "api.md, Errors: a node still fetches the checkpoints that damage has taken"
+PENDING_GRANT = "api.md, Errors: the view of a node lacks the writer role that it has just regained"
 OLD_LOG = "api.md, Errors: a node still fetches its own old logs"
 PRUNED_RECEIPT = "api.md, Errors: a device has pruned the entry, or forgotten its log"
 SITE_INDEX_DOWNLOAD = "api.md, Cards without a hub: the device downloads what it has skipped or lost"

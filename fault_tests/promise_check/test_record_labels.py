@@ -21,6 +21,7 @@ def create_checker(records=(), history=()):
     records = sorted(records, key=lambda record: record["end"])
     checker = Checker({"records": records, "history": entries, "lists": {"stock": []}, "final": final, "logs": {}})
     checker.checkpoint_ends, checker.period_starts, checker.entries_by_key = [0], [], {}
+    checker.membership_history = [(0, {NODE: ["writer"]})]
     return checker
 
 
@@ -48,6 +49,22 @@ class LabelTest(unittest.TestCase):
         self.assertEqual(explain_refusal(create_write(9.9, 11)), labels.CATCH_UP)
         self.assertEqual(explain_refusal(create_write(11.5, 14)), labels.CATCH_UP)
         self.assertFalse(explain_refusal(create_write(12.5, 14)))
+
+    def test_regained_role_explains_a_refusal_only_just_before_the_view_has_it(self):
+        def explain_refusal(earlier_length=5, later_length=9, request_time=19):
+            reads = [
+                {"kind": "digest", "node": NODE, "start": time, "end": time, "lengths": [length, length]}
+                for time, length in [(18, earlier_length), (24, later_length)]
+            ]
+            grant = {"kind": "member", "start": request_time, "end": 23, "status": 200, "result": {"position": 8}}
+            checker = create_checker([*reads, grant | {"changes": [[NODE, ["writer"]]]}])
+            checker.membership_history += [(4, {}), (9, {NODE: ["writer"]})]
+            return checker.explain_catching_up(create_write(20, 20.1) | {"status": 503, "error": {"message": ""}})
+
+        self.assertEqual(explain_refusal(), labels.PENDING_GRANT)
+        self.assertFalse(explain_refusal(earlier_length=9))
+        self.assertFalse(explain_refusal(later_length=8))
+        self.assertFalse(explain_refusal(request_time=22))
 
     def test_loss_explains_a_kept_write_only_until_its_placeholder_is_confirmed(self):
         def explain_placeholder(wipe):

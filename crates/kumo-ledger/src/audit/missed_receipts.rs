@@ -2,14 +2,15 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::ops::Range;
 
 use kumo_log::EntryId;
-use kumo_view::{HistoryItem, HistorySearch, SearchContext, ViewError, ViewReader};
+use kumo_view::{HistorySearch, SearchContext, ViewError, ViewReader};
 use serde::{Deserialize, Serialize};
 
 use super::pruned_targets::{MAX_ANSWER_BYTES, PrunedTarget, PrunedTargets, embed_targets};
-use super::scan::{get_operation, load_entry, take_last_step};
+use super::scan::{STEP_ENTRY_COUNT, get_operation, load_entry, take_last_step};
 use super::service::{Query, decode_answer, encode_message};
 use crate::operation::Target;
 use crate::query::groups::split_deliveries::{get_route, list_receipts};
@@ -20,6 +21,57 @@ const MAX_MISSED_ENTRY_COUNT: u64 = 1 << 20;
 
 /// An entry's id and operation.
 type MissedEntry = (EntryId, Vec<u8>);
+
+/// The applied receipts among up to [`STEP_ENTRY_COUNT`] entries. The conflicts of a group mostly search the same steps.
+struct ScannedStep {
+    /// The first position that is not pruned.
+    start: u64,
+    min_checkpoint_index: u64,
+    /// Each with its position and its checkpoint's index, newest first.
+    receipts: Vec<(u64, u64, PrunedTarget)>,
+}
+
+/// The steps of one view, by their first position.
+type ScannedSteps = BTreeMap<u64, ScannedStep>;
+
+impl ScannedStep {
+    fn scan_history(reader: &ViewReader, start: u64) -> Result<Self, ViewError> {
+        let mut positions = start..reader.length().min(start + STEP_ENTRY_COUNT);
+        let (mut receipts, mut min_checkpoint_index) = (Vec::new(), u64::MAX);
+        while !positions.is_empty() {
+            let mut min_index = min_checkpoint_index;
+            let result = take_last_step(reader, &mut positions, |item| {
+                min_index = min_index.min(item.checkpoint_index);
+                let bytes = get_operation(item)
+                    .filter(|bytes| item.outcome.is_applied() && has_receipt(bytes));
+                Ok(bytes.map(|bytes| {
+                    (
+                        item.position,
+                        item.checkpoint_index,
+                        PrunedTarget::new(item, bytes),
+                    )
+                }))
+            });
+            match result {
+                Err(ViewError::Pruned(_)) => break,
+                result => receipts.extend(result?),
+            }
+            min_checkpoint_index = min_index;
+        }
+        Ok(Self {
+            start: positions.end,
+            min_checkpoint_index,
+            receipts,
+        })
+    }
+}
+
+fn has_receipt(bytes: &[u8]) -> bool {
+    matches!(
+        bytes.first(),
+        Some(&(tag::SHIPMENT_RECEIVE | tag::HANDOFF_ACCEPT | tag::BATCH))
+    ) && list_receipts(&Target::from_entry(bytes)).next().is_some()
+}
 
 /// The search for one conflict.
 #[derive(Clone, Serialize, Deserialize)]
@@ -33,19 +85,16 @@ pub(super) struct ReceiptSearch {
 
 impl ReceiptSearch {
     fn has_route(&self, bytes: &[u8]) -> bool {
-        matches!(
-            bytes.first(),
-            Some(&(tag::SHIPMENT_RECEIVE | tag::HANDOFF_ACCEPT | tag::BATCH))
-        ) && (list_receipts(&Target::from_entry(bytes)).filter_map(get_route))
+        (list_receipts(&Target::from_entry(bytes)).filter_map(get_route))
             .any(|route| self.routes.iter().any(|other| *other == route))
     }
 
     /// Appends the matching entries to `output`, nearest first. After an error, `self` describes the rest.
-    fn search_history<T>(
+    fn search_history(
         &mut self,
         reader: &ViewReader,
-        output: &mut Vec<T>,
-        convert: impl Fn(&HistoryItem, &[u8]) -> T,
+        steps: &mut ScannedSteps,
+        output: &mut Vec<PrunedTarget>,
     ) -> Result<(), ViewError> {
         let (mut positions, seen_count) = match self.remainder.clone() {
             Some(remainder) => remainder,
@@ -60,13 +109,26 @@ impl ReceiptSearch {
         let mut has_seen_entry = false;
         while !positions.is_empty() && !has_seen_entry {
             self.remainder = Some((positions.clone(), seen_count));
-            output.extend(take_last_step(reader, &mut positions, |item| {
-                let is_seen = item.checkpoint_index < seen_count;
-                has_seen_entry |= is_seen;
-                let is_missed = !is_seen && item.outcome.is_applied() && item.id.log != self.id.log;
-                let bytes = get_operation(item).filter(|bytes| is_missed && self.has_route(bytes));
-                Ok(bytes.map(|bytes| convert(item, bytes)))
-            })?);
+            let last = positions.end - 1;
+            let start = last - last % STEP_ENTRY_COUNT;
+            let step = match steps.entry(start) {
+                Entry::Occupied(entry) => entry.into_mut(),
+                Entry::Vacant(entry) => entry.insert(ScannedStep::scan_history(reader, start)?),
+            };
+            if last < step.start {
+                return Err(ViewError::Pruned(format!("position {last}")));
+            }
+            for (position, checkpoint_index, entry) in &step.receipts {
+                if positions.contains(position)
+                    && *checkpoint_index >= seen_count
+                    && entry.id.log != self.id.log
+                    && self.has_route(&entry.bytes)
+                {
+                    output.push(entry.clone());
+                }
+            }
+            has_seen_entry = step.min_checkpoint_index < seen_count;
+            positions.end = step.start;
         }
         Ok(())
     }
@@ -85,12 +147,13 @@ pub(super) fn search_confirmed(
     context: SearchContext<'_>,
 ) -> Result<ReceiptAnswer, ViewError> {
     let (mut answer, mut byte_count) = (ReceiptAnswer::default(), 0);
+    let mut steps = ScannedSteps::new();
     for mut search in searches {
         if let Some((positions, _)) = &mut search.remainder {
             positions.end = positions.end.min(end);
         }
         let mut entries = Vec::new();
-        search.search_history(context.reader, &mut entries, PrunedTarget::new)?;
+        search.search_history(context.reader, &mut steps, &mut entries)?;
         byte_count += entries.iter().map(|entry| entry.bytes.len()).sum::<usize>();
         answer.conflicts.push((search.id, entries));
         if byte_count > MAX_ANSWER_BYTES || context.is_cancelled() {
@@ -106,6 +169,7 @@ pub struct MissedReceipts {
     /// By conflict: the entries in `targets` that it has missed, nearest first.
     fetched_ids: BTreeMap<EntryId, Vec<EntryId>>,
     targets: PrunedTargets,
+    steps: RefCell<ScannedSteps>,
     /// By conflict: the searches that have reached pruned history.
     pending_searches: RefCell<BTreeMap<EntryId, ReceiptSearch>>,
 }
@@ -135,13 +199,12 @@ impl MissedReceipts {
             routes: routes.map(|route| route.map(<[u8]>::to_vec)).collect(),
             remainder: None,
         };
-        let mut entries = Vec::new();
         if search.routes.is_empty() {
-            return Ok(entries);
+            return Ok(Vec::new());
         }
-        let result = search.search_history(reader, &mut entries, |item, bytes| {
-            (item.id, bytes.to_vec())
-        });
+        let mut entries = Vec::new();
+        let result = search.search_history(reader, &mut self.steps.borrow_mut(), &mut entries);
+        let mut entries = Vec::from_iter(entries.into_iter().map(|entry| (entry.id, entry.bytes)));
         match (result, self.fetched_ids.get(&id)) {
             (Err(ViewError::Pruned(_)), Some(ids)) => {
                 // The node may have fetched some of them since its query.
