@@ -12,11 +12,11 @@ These races were found afterwards. Either of the first two could have caused it.
 | `a_hub_that_lacks_history_and_reaches_no_other_does_not_blame_another_hub` | The hub gave the right card instead of a 503. By reading, it had stored its index. | The setup deletes the index. |
 | `pause_clock_and_invalid_requests` | [A bug](clock-offset-restart.md). | The product is fixed. |
 
-Three more tests failed once each at loads of 200 to 400. They were then run with two to four copies pinned to one core.
+Three more tests failed once each at loads of 200 to 400. They were then run with one to four copies pinned to one core.
 
 | Test | Result | Cause | Change |
 | --- | --- | --- | --- |
-| `a_new_machine_that_has_copied_the_abandoned_chain_follows_the_majority_by_itself` | It failed about one run in 20. | [Two bugs](abandoned-chain-races.md) | The product is fixed. |
+| `a_new_machine_that_has_copied_the_abandoned_chain_follows_the_majority_by_itself` | It failed 6 of 94 runs, and none of 72 after the fixes. | [Two bugs](abandoned-chain-races.md) | The product is fixed. |
 | `a_site_gets_the_changed_rows_once_and_continues_at_another_hub` | It did not fail. | By reading, it waited for a snapshot of the hub's confirmed length, which no snapshot reaches if a `clock.verify` follows the last put. | It waits for the length of the hub's snapshot. |
 | `thirty_empty_devices_download_once_between_them` | It did not fail, even with 120 devices on one core. | A device whose relay is silent opens its own uplink, by design. Random pauses of up to 0, 1 and 3 s gave 2.8, 3.0 and 4.2 MB for a snapshot of 2.5 MB, in one run each. The limit is 5.0 MB. | None, so stalls of several seconds can still fail it. Its message now has each device's bytes. |
 

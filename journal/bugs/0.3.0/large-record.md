@@ -83,3 +83,7 @@ Another model made these. The record itself was no longer available. `test_recor
 | 49 `catching_up` | The checker | It ended a catch-up at any write that was answered 0.5 s after the fault began, also by the process that was being stopped. A constructed record gives the same alarm. | The write must have been sent after the loss. |
 | 2 closed connections | The recorder, by inference | A node closes no connection within 20 s unless 2,048 newer ones open. The recorder reused a connection to the stopped process if its event loop had not yet read the end of the stream, as a test shows. | It asks the kernel before it reuses a connection. The check is unchanged. |
 | A final list | The product | [scale2](scale2.md) | Fixed. A preview also no longer reads the entry of each conflict. |
+
+A record of 5 hubs and 24 devices for 200 s, with all faults, then had equal final lists on all nodes, five or more of which had fast-forwarded. At a load of over 100, it broke the limits on time
+549 times. Its only other violation was one `catching_up` on a readmitted device, 40 ms before that accepted a write. The node had stored its role, and its view lacked it.
+The product does that on purpose, since `not_writer` would be wrong, and `kumo check` allows it. The manual now states it, and the checker has the label `PENDING_GRANT`, with planted faults.

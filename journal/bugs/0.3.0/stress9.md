@@ -12,3 +12,6 @@ A model tester found it on 2dee6307.
 - **Failed attempt.** Grouping in two passes, with no list per line, and dropping each transit row beyond the listed changes. For 200 and 800 waybills of
   1,000 lines, the peak grew by 15 and 22 MiB instead of 18 and 32, and the time stayed at 1.3 and 4.5 s (one run each). That is still linear, and
   wrong if a later conflict names a dropped shipment. Exact figures must execute every conflict. Reading the operations on demand was not tried.
+- **Time.** The preview read each conflict's entry, and searched history again for each rejected receipt. It now takes the entry's time [from the view](scale2.md),
+  and scans each step of history once. For a group of about 2,300 conflicts among 150,000 entries, a hub took 0.4 s instead of 1.4 s. A device that had pruned them took 1.8 s with
+  its queries, instead of 0.2 s for a wrong preview. These are single runs of debug builds on a loaded machine. The 14 s of [the large record](large-record.md) were not reproduced. The memory is unchanged.
