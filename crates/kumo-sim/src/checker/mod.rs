@@ -173,7 +173,8 @@ impl Checker {
         };
         let losing_lengths = (allowance.branches).compute_losing_lengths(&chains);
         // A lost dependency may be in a retired log that the node has yet to look up.
-        let staged_ids = allowance.find_staged_entries(latest.chain(), losing_lengths, &entries);
+        let staged_ids =
+            allowance.find_staged_entries((latest.chain(), &model.chain), losing_lengths, &entries);
         // The view supplies only the order among its node's own staged logs, which `check_order` constrains.
         let find_rank = |entry: &ModelEntry| match entry.writer == allowance.key {
             true => latest.find_staged_rank(entry.id),

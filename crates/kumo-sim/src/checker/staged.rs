@@ -47,10 +47,10 @@ pub(crate) struct StagedAllowance<'a> {
 impl StagedAllowance<'_> {
     /// The unconfirmed `entries` of a view that lack a dependency, directly or not, for a permitted reason: the
     /// node wrote them after a destroyed entry or checkpoint, or every missing entry is within `losing_lengths`, the losing branches
-    /// that this node has stored.
+    /// that this node has stored. `complete_chain` is the view's `chain` with every retired log.
     pub(super) fn find_staged_entries(
         &self,
-        chain: &ChainState,
+        (chain, complete_chain): (&ChainState, &ChainState),
         losing_lengths: Lengths,
         entries: &[ModelEntry],
     ) -> Vec<EntryId> {
@@ -76,6 +76,9 @@ impl StagedAllowance<'_> {
             let follows_loss = |head: &Head| {
                 let is_staged = |id: &EntryId| id.log == head.log && id.index < head.length;
                 self.destroyed.affects_head(head)
+                    // The node has yet to look up that log.
+                    || (!chain.is_log_known(&head.log, 0)
+                        && head.length <= complete_chain.get_log_length(&head.log))
                     || staged_ids.iter().any(is_staged)
                     || self.is_own_change(*head)
             };
