@@ -170,6 +170,22 @@ fn seeds_that_once_failed_in_combined_modes_keep_every_promise() {
     };
     let violation = kumo_sim::run_seed_with_options(940_005_668, options).err();
     assert_eq!(violation, None);
+    let violation = kumo_sim::run_seed_with_options(2_000_940_009_178, Default::default()).err();
+    assert_eq!(violation, None);
+}
+
+/// The seed reaches the case only with the present timing. See `journal/bugs/0.3.0/sweep4.md`.
+#[test]
+#[should_panic(expected = "cannot tell whether a write with this idempotency key was saved")]
+fn known_issue_damage_that_reopens_the_keys_of_release_0_2_0_refuses_a_new_key() {
+    let options = kumo_sim::RunOptions {
+        has_custom_application: true,
+        is_aged: true,
+        ..Default::default()
+    };
+    if let Err(violation) = kumo_sim::run_seed_with_options(1_000_940_008_975, options) {
+        panic!("{violation}");
+    }
 }
 
 #[test]
