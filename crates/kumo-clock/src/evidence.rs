@@ -56,12 +56,12 @@ impl ClockSample {
         self.compute_offset_ms().unsigned_abs() <= MAX_STEP_MS
     }
 
-    /// Like [`Self::shows_agreement`], until the local clock may have drifted too far by `local_ms`. Two such clocks
-    /// differ by at most [`MAX_UNCORRECTED_MS`](crate::MAX_UNCORRECTED_MS).
+    /// Like [`Self::shows_agreement`], until the local clock may have drifted too far by `local_ms`. Such a clock
+    /// differs by at most [`MAX_UNCORRECTED_MS`](crate::MAX_UNCORRECTED_MS) from one that has just shown agreement.
     pub(crate) fn shows_agreement_at(&self, local_ms: i64) -> bool {
         let max_offset_ms = (self.compute_offset_ms().unsigned_abs())
             .saturating_add(compute_drift_ms(self.local_ms, local_ms));
-        self.shows_agreement() && max_offset_ms <= crate::MAX_UNCORRECTED_MS / 2
+        self.shows_agreement() && max_offset_ms <= crate::MAX_UNCORRECTED_MS - MAX_STEP_MS
     }
 
     /// Whether most of `samples`, and at least two, have about this one's offset.

@@ -455,12 +455,13 @@ fn a_hub_and_its_device_record_the_later_time_of_a_step() {
 #[test]
 fn a_clock_is_confirmed_only_while_its_drift_is_within_the_recording_margin() {
     let (mut hub, mut device) = (Machine::new(1, 0), Machine::new(2, 0));
+    device.wall_error_ms = 29_000;
     // The sample is not renewed by a contact within a day.
     for hour in [0, 23] {
         device.contact_hub(&mut hub, hour);
     }
-    assert!(device.read_clock(23 + 4 * 24).is_confirmed);
-    assert!(!device.read_clock(6 * 24).is_confirmed);
-    device.contact_hub(&mut hub, 6 * 24);
-    assert!(device.read_clock(6 * 24).is_confirmed);
+    assert!(device.read_clock(23 + 5 * 24).is_confirmed);
+    assert!(!device.read_clock(8 * 24).is_confirmed);
+    device.contact_hub(&mut hub, 8 * 24);
+    assert!(device.read_clock(8 * 24).is_confirmed);
 }

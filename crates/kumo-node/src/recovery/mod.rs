@@ -68,7 +68,8 @@ pub enum RecoveryError {
     /// A merged operation would give one member's rights to another.
     #[error(
         "entry {id} names the member {name:?}, and this chain has given that name to another key, so the bundle is not \
-         merged; on this chain, let that member upload its writes and release its reservations and tasks, remove it, \
+         merged; if that key is a hub which the bundle's chain has removed, do not remove it, but run `kumo member add \
+         KEY --name {name} --role writer --demote`; otherwise let that member upload its writes and release its reservations and tasks, remove it, \
          enrol its device with a new key and name, and repeat the command"
     )]
     AmbiguousName {
