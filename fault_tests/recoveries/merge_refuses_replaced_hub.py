@@ -2,7 +2,7 @@
 
 After the backup, `hub-2` issues 30 of 100 units and is lost. The admin removes it, and enrols a new `hub-2`, which gets an
 automatic share. The other hubs are restored, and the operator merges the new hub's bundle, following each error's advice.
-With --control, the replacement gets another name. With --demote, the operator takes the old hub's `confirmer` role instead.
+With --control, the replacement gets another name.
 """
 
 import sys
@@ -39,7 +39,7 @@ def check_merge(root):
     merge_bundle = lambda: hubs[0].run_command("recover", "choose-chain", bundle_path, "--yes", check=False)
     if (result := merge_bundle()).returncode:
         print(result.stderr)
-        if "--demote" in sys.argv:
+        if "--demote" in result.stderr:
             hubs[0].run_command("member", "add", old_hub.public_key, "--name=hub-2", "--role=writer", "--demote")
         else:
             hubs[0].run_command("member", "remove", "hub-2")
