@@ -13,5 +13,5 @@ A model found it among the exceptions that release 0.3.0 documents.
   `share_that_a_restore_made_obsolete_flags_its_row_while_the_protection_is_off`, `restored_owner_flags_stock_whose_protection_is_off`.
   See also [storage2](storage2.md), [storage3](storage3.md) and [storage9](storage9.md).
 - **Cost and limits.** One storage record. After every restore, also one that lost nothing, the device gets no share until its rows
-  are counted. Open: rules 5 set no flag, and their named reservations stay usable. An acknowledged loss misses a grant that carries the
-  node's present checkpoint count, and has no test.
+  are counted. Open: rules 5 set no flag, and their named reservations stay usable. An acknowledged loss missed a grant that carries the
+  node's present checkpoint count, until [storage5](storage5.md).

@@ -8,4 +8,4 @@ A model tester found it on 2dee6307.
 - **Another chain that is no shorter.** A backup that is copied over a data directory leaves that directory's runs. An empty file therefore names the last indexed checkpoint, and a
   start deletes the whole index unless its history has that. The test is `a_hub_deletes_the_index_of_another_chain_that_is_shorter_than_its_own`. Damage to that checkpoint now costs a rebuild.
 - **Tests.** `report_gaps.rs`: `a_hub_deletes_the_index_of_entries_that_its_history_lacks`.
-- **Cost and limits.** An index that 0.3.0 has already extended past such a loss must be deleted by hand. Site indexes are not checked.
+- **Cost and limits.** A hub rebuilds an index of 0.3.0 at its upgrade. Site indexes are not checked.

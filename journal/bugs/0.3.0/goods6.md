@@ -11,6 +11,6 @@ A model tester found it on 2dee6307.
 - **Rejected options.** Clamping at the amendment: reversing the acknowledgment afterwards would invent a loss. Reducing the acknowledgment only in the draft, which was
   the first fix: a reversal, a bare `entry.amend` and an offline amendment still hid the newer loss. Storing every short receipt's id: 20 bytes in rows that nobody acknowledges.
 - **Cost.** Up to 64 parts of 20 to 40 bytes for two periods, and 2 to 4 bytes in each acknowledgment.
-- **Limit.** After two idle periods the parts are forgotten. A decision on such an old receipt can take a newer loss, and flags the stock row.
+- **Limit, until [upgrades6](upgrades6.md).** After two idle periods the parts are forgotten. A decision on such an old receipt can take a newer loss, and flags the stock row.
 - **Tests.** `losses.rs` in the ledger tests, of which five failed first. `receipts.rs`: `withdrawn_loss_that_was_acknowledged_hides_no_later_loss`, `excess_goods_cancel_no_loss`.
   `stock_repairs/deliveries.rs` in the interface tests: `amendment_of_a_receipt_withdraws_only_its_own_acknowledged_loss`.

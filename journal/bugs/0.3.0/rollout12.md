@@ -12,3 +12,4 @@ A model tester found it on 2dee6307.
   reported this site is not named, nor is one whose removal precedes the node's upgrade or its data.
   A hub that is upgraded from 0.3.0 does name such a writer, from its record of contacts. One from 0.1.0 has none, which
   `report_omits_writer_removed_before_upgrade.py` shows as an expected failure.
+- **Expected failure.** `fault_tests/reports/report_omits_moved_writer_of_other_lan.py` shows what remains.
