@@ -13,9 +13,18 @@ from operators_support import *
 
 def check_restore(root):
     first, second, third = hubs = start_hubs(root, 3)
-    first.run_command("bundle", "export", bundle_path := str(root / "own.kumo"))
     for hub in hubs:
-        hub.run_command("recover", "choose-chain", bundle_path, "--yes")
+        back_up_hub(hub, root / f"{hub.name}-backup")
+    add_checkpoints(first.wait_until_ready(), 30)
+    first.run_command("bundle", "export", bundle_path := str(root / "lost.kumo"))
+    for hub in hubs:
+        replace_directory(hub.reboot_machine(), root / f"{hub.name}-backup")
+    for hub in hubs:
+        hub.start_process()
+    resume_hubs(hubs)
+    add_checkpoints(first, 3)
+    first.run_command("recover", "choose-chain", bundle_path, "--yes")
+    wait_for_automatic_writes(*hubs)
     back_up_hub(second, root / "backup")
     wait_for_automatic_writes(*hubs)
     third.set_connected(False)
