@@ -370,11 +370,12 @@ fn a_restore_of_only_the_changed_files_counts_as_lost_data() {
         receive_rice(&hub);
         if is_stopped_for_backup {
             assert!(hub.terminate());
-        }
-        back_up(&hub, "node");
-        if is_stopped_for_backup {
+            back_up(&hub, "node");
             hub.start(&[]);
             hub.wait_until_ready();
+        } else {
+            // `cp` fails if the running node renames a file that it has listed.
+            hub.run_while_paused(|| back_up(&hub, "node"));
         }
         // The backup must be older than the resolution of file times.
         std::thread::sleep(Duration::from_millis(100));

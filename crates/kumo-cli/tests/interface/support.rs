@@ -290,6 +290,15 @@ impl TestNode {
         }
     }
 
+    pub fn run_while_paused(&self, action: impl FnOnce()) {
+        use rustix::process::{Pid, Signal, WaitOptions, waitpid};
+        self.send_signal(Signal::STOP);
+        let process_id = Pid::from_child(self.process.as_ref().unwrap());
+        waitpid(Some(process_id), WaitOptions::UNTRACED).unwrap();
+        action();
+        self.send_signal(Signal::CONT);
+    }
+
     pub fn send_signal(&self, signal: rustix::process::Signal) {
         let process_id = rustix::process::Pid::from_child(self.process.as_ref().unwrap());
         rustix::process::kill_process(process_id, signal).unwrap();
