@@ -23,5 +23,5 @@ Three more tests failed once each at loads of 200 to 400. They were then run wit
 The console's three double-tap tests failed if the second tap arrived after the guard of 700 ms, as a planted delay of 2 s showed. The helper now postpones the page's
 timers of more than 150 ms until that tap. The tests pass with the delay, and all three fail without the guard.
 
-`a_restore_of_only_the_changed_files_counts_as_lost_data` failed once under load, because `cp` failed on the directory of a running node. The likely cause is a file
-that the node had renamed. The test now pauses the node for that copy, as a file system snapshot does.
+`a_restore_of_only_the_changed_files_counts_as_lost_data` failed once under load, because `cp` failed on the directory of a running node. The node had
+renamed `addresses.tmp`. The test now pauses the node for that copy, as a file system snapshot does.
