@@ -68,7 +68,7 @@ impl Waits {
     }
 
     /// Whether an entry that follows at least `checkpoint_count` checkpoints of this chain depends on `id`.
-    fn is_attested(&self, id: EntryId, checkpoint_count: u64) -> bool {
+    pub fn is_attested(&self, id: EntryId, checkpoint_count: u64) -> bool {
         let [first, last] = [id.index + 1, u64::MAX].map(|length| Head {
             log: id.log,
             length,

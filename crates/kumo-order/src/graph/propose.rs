@@ -5,12 +5,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use hashbrown::HashMap;
 use kumo_chain::{ChainState, Checkpoint, Cut, LogUpdate, MAX_CUTS};
 use kumo_log::{
-    Anchor, Entry, Hash, Head, LogId, MAX_ENTRY_BYTES, MAX_HEADS, Payload, Slice,
+    Anchor, Entry, EntryId, Hash, Head, LogId, MAX_ENTRY_BYTES, MAX_HEADS, Payload, Slice,
     pack::{self, MAX_PACK_BYTES, MAX_PACK_ENTRIES, Pack},
 };
 
 use super::Graph;
-use super::hold::TermCheck;
+use super::hold::{TermCheck, Waits};
 use crate::{
     EntryLocation, LoadError, LogSlot, SliceError, TailSnapshot,
     log_tail::LogTail,
@@ -140,7 +140,7 @@ impl Graph {
         }
         let waived_logs = self.collect_waived_logs(&prefix);
         if limits.applies_waivers && !waived_logs.is_empty() {
-            prefix.add_released_segment(waived_logs)?;
+            prefix.add_released_segment(waived_logs, &self.waits)?;
         }
         prefix.build_draft()
     }
@@ -358,7 +358,11 @@ impl<'a> OrderPrefix<'a> {
     /// Adds the staged entries that wait only for each other, and for missing entries of `waived_logs`.
     ///
     /// They are never held, so no node orders them before they are confirmed.
-    fn add_released_segment(&mut self, mut waived_logs: BTreeSet<LogId>) -> Result<(), LoadError> {
+    fn add_released_segment(
+        &mut self,
+        mut waived_logs: BTreeSet<LogId>,
+        waits: &Waits,
+    ) -> Result<(), LoadError> {
         let (state, mut ranges) = (self.state, Vec::new());
         for tail in state.iter_tails() {
             let start = self.get_length(&tail.id);
@@ -366,7 +370,7 @@ impl<'a> OrderPrefix<'a> {
                 // The stored entries of a waived log must precede those that depend on them.
                 waived_logs.remove(&tail.id);
             } else if start < tail.lengths.stored && self.is_on_base_branch(tail)? {
-                let end = self.find_valid_end(tail, start)?;
+                let end = self.find_valid_end(tail, start, waits)?;
                 ranges.push(LogRange::new(tail.id, tail.slot.0, start, end));
             }
         }
@@ -380,11 +384,15 @@ impl<'a> OrderPrefix<'a> {
     }
 
     /// The end of the stored entries of `tail` from `start` on that are valid after `base`.
-    fn find_valid_end(&self, tail: &LogTail, start: u64) -> Result<u64, LoadError> {
-        let is_valid = |entry: &Entry<'_>, term_check: &TermCheck<'_>| {
+    fn find_valid_end(&self, tail: &LogTail, start: u64, waits: &Waits) -> Result<u64, LoadError> {
+        let is_valid = |index: u64, entry: &Entry<'_>, term_check: &TermCheck<'_>| {
+            let id = EntryId {
+                log: tail.id,
+                index,
+            };
             let (count, membership) = (entry.checkpoint_count, self.base.membership());
             count <= self.base.checkpoint_count()
-                && term_check.is_valid(self.base, count)
+                && (term_check.is_valid(self.base, count) || waits.is_attested(id, count))
                 && membership
                     .get_roles_at(&tail.header.writer, count)
                     .permits(&entry.payload)
@@ -398,10 +406,9 @@ impl<'a> OrderPrefix<'a> {
         {
             let run = tail.load_run(end)?;
             let (slice, term_check) = (run.slice.intersect(end..u64::MAX), TermCheck::new(&run));
-            end += slice
-                .entries
-                .iter()
-                .take_while(|entry| is_valid(entry, &term_check))
+            end += (end..)
+                .zip(slice.entries.iter())
+                .take_while(|(index, entry)| is_valid(*index, entry, &term_check))
                 .count() as u64;
             if end < slice.end() {
                 break;

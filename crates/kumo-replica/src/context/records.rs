@@ -51,6 +51,8 @@ pub(crate) enum RecordKind {
     WrittenChain = b'k',
     /// The confirmers and the removed members of that chain.
     Receivers = b'e',
+    /// The newest term of the stored chain, and a checkpoint count in that term.
+    LastTerm = b'T',
     /// A checkpoint count at which a member was removed, by its key.
     RemovedKey = b'X',
     // Earlier releases stored records with the prefixes `g` and `V`, so they are not reused.

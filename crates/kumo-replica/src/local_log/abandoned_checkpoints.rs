@@ -1,4 +1,4 @@
-//! Confirms the writes of an only hub that follow checkpoints which its operator has given up.
+//! Confirms the writes of a hub that follow checkpoints which an operator has given up.
 //!
 //! Every new write follows them, so no checkpoint would ever be added. The hub therefore confirms empty entries until its
 //! chain has the length that those writes name, and then attests them with an entry of the new chain.
@@ -7,7 +7,11 @@ use std::{collections::BTreeSet, time::Duration};
 
 use kumo_log::{EntryId, Head, MAX_HEADS, Payload};
 
-use crate::{RequestError, context::Context, local_log::writer::LocalWriter};
+use crate::{
+    RequestError,
+    context::Context,
+    local_log::{pending_loss::has_abandoned_checkpoints, writer::LocalWriter},
+};
 
 /// The delay before an entry that the disk refused is appended again.
 const RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -28,9 +32,11 @@ impl Reattachment {
             (chain.get_log_length(&id.log)..storage.graph().get_held_length(&id.log))
                 .contains(&id.index)
         });
-        // A hub that has lost checkpoints has no quorum until its disk is trusted.
+        // An only hub that has lost checkpoints has no quorum until its disk is trusted. One of several may yet fetch them.
+        let key = context.env.key();
         if storage.graph().counts().staged == 0
-            || chain.confirmers().keys[..] != [context.env.key()]
+            || !storage.is_confirmer(&key)
+            || (chain.confirmers().keys.len() > 1 && !has_abandoned_checkpoints(storage))
             || context.peers.local_status().quorum_distance.is_none()
             || is_padding_pending
             || !context.env.is_due(self.retry_at)

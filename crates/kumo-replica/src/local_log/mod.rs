@@ -6,6 +6,7 @@ mod entry_builder;
 pub(crate) mod entry_restoration;
 pub(crate) mod hub_reads;
 pub(crate) mod idempotency;
+mod last_term;
 pub(crate) mod local_heads;
 pub(crate) mod maintenance;
 pub(crate) mod marker;

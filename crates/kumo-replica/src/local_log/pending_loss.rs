@@ -10,7 +10,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     context::{Context, records::RecordKind, storage::ChainStorage},
-    local_log::{peer_log_ends::PeerLogEnds, readiness::Readiness, writer::LocalWriter},
+    local_log::{
+        last_term::LastTerm, peer_log_ends::PeerLogEnds, readiness::Readiness, writer::LocalWriter,
+    },
 };
 
 /// The delay before an empty entry that the disk refused is appended again.
@@ -27,6 +29,10 @@ const RESUME_TIME_SUFFIX: &[u8] = b"t";
 
 /// The key suffix of the record that no hub has agreed with the clock of the resume time.
 const UNVERIFIED_TIME_SUFFIX: &[u8] = b"u";
+
+/// The key suffix of the record that the hubs have replaced checkpoints which this disk has lost, while entries may
+/// follow those.
+const ABANDONED_SUFFIX: &[u8] = b"c";
 
 /// How a disk lost data.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -73,6 +79,11 @@ pub(super) fn record_accepted_view(storage: &mut Storage) {
     }
 }
 
+/// Whether a staged entry may follow a checkpoint that damage took, and that the hubs have given up.
+pub(super) fn has_abandoned_checkpoints(storage: &Storage) -> bool {
+    (storage.get_record(&RecordKind::PendingLoss.build_key(ABANDONED_SUFFIX))).is_some()
+}
+
 /// The wall time at which the node accepted writes again after it last lost some. No lost write is later.
 pub(super) fn read_resume_time_ms(storage: &Storage) -> Option<i64> {
     RecordKind::PendingLoss.read(storage, RESUME_TIME_SUFFIX)
@@ -93,6 +104,7 @@ fn build_barrier_deletion() -> RecordChange {
 #[derive(Debug)]
 pub(crate) struct LossRecovery {
     pub peer_ends: PeerLogEnds,
+    last_term: LastTerm,
     /// The checkpoint count at which this process first had every checkpoint that damage took.
     repaired_count: Option<u64>,
     /// An empty entry from after the loss. Its checkpoint follows all that any hub had confirmed before the loss, whereas
@@ -112,6 +124,7 @@ impl LossRecovery {
         view.set_loss_checkpoint_count(RecordKind::LossEnd.read(storage, &[]).unwrap_or(0));
         Self {
             peer_ends: PeerLogEnds::read(storage),
+            last_term: LastTerm::open(storage),
             repaired_count: None,
             barrier: RecordKind::PendingLoss.read(storage, BARRIER_SUFFIX),
             first_count: None,
@@ -143,6 +156,15 @@ impl LossRecovery {
         is_stored
     }
 
+    /// Records the chain's term, after it has checked that the chain has the checkpoints that the disk lost, and no others.
+    pub fn track_term(&mut self, context: &mut Context, readiness: &mut Readiness) {
+        let is_contradicted = self.last_term.is_contradicted(context);
+        if is_contradicted && readiness.pending_loss.is_some() {
+            record_abandonment(&mut context.storage, readiness);
+        }
+        self.last_term.update_record(context, is_contradicted);
+    }
+
     /// Ends the pending loss once the node serves clients, and its view has every earlier write of its member.
     pub fn advance(
         &mut self,
@@ -151,6 +173,15 @@ impl LossRecovery {
         writer: &mut LocalWriter,
         readiness: &mut Readiness,
     ) {
+        self.track_term(context, readiness);
+        if readiness.pending_loss.is_none()
+            && context.storage.graph().counts().staged == 0
+            && has_abandoned_checkpoints(&context.storage)
+        {
+            // A failed deletion is repeated.
+            let key = RecordKind::PendingLoss.build_key(ABANDONED_SUFFIX);
+            let _ = context.storage.delete_record(&key);
+        }
         // The clock may have been corrected or set by any amount since the resume time.
         if self.has_unverified_time && agrees_with_hub(context.env.time()) {
             self.store_resume_time(context);
@@ -188,6 +219,12 @@ impl LossRecovery {
                 && self.peer_ends.find_missing_end(&reader).is_none()
         };
         if is_recovered {
+            // The barrier's checkpoint has the index of a lost one.
+            if context.storage.lacks_lost_checkpoints() {
+                record_abandonment(&mut context.storage, readiness);
+                self.last_term.update_record(context, true);
+            }
+            let is_restore = readiness.pending_loss == Some(LossKind::Restore);
             (readiness.pending_loss, self.barrier) = (None, None);
             context.env.wake_now();
             let mut changes = vec![
@@ -195,7 +232,7 @@ impl LossRecovery {
                 PeerLogEnds::build_record_deletion(),
                 build_barrier_deletion(),
             ];
-            changes.extend((kind == LossKind::Restore).then(|| publish_loss_end(view, view_count)));
+            changes.extend(is_restore.then(|| publish_loss_end(view, view_count)));
             if let Err(error) = context.storage.change_records(changes) {
                 tracing::warn!(
                     "cannot record the end of the catch-up, so the next start repeats it: {error}"
@@ -272,14 +309,24 @@ pub(crate) fn acknowledge_losses(
     storage.acknowledge_losses()
 }
 
-/// Gives up the checkpoints that damage took, as an operator asks. Others will get their indexes, and the destroyed
-/// writes may have spent rights, so the node then recovers as after a restore.
+/// Gives up the checkpoints that damage took, as an operator asks.
 pub(crate) fn abandon_lost_checkpoints(storage: &mut ChainStorage, readiness: &mut Readiness) {
-    if readiness.pending_loss == Some(LossKind::Damage) && storage.lacks_lost_checkpoints() {
-        readiness.pending_loss = Some(LossKind::Restore);
-        if let Err(error) = storage.change_records(vec![LossKind::Restore.build_record()]) {
-            tracing::warn!("cannot record that the lost checkpoints are abandoned: {error}");
-        }
+    if readiness.pending_loss.is_some() && storage.lacks_lost_checkpoints() {
+        record_abandonment(storage, readiness);
+    }
+}
+
+/// Other checkpoints get the indexes of the lost ones, whose writes may have spent rights, so the node recovers as after
+/// a restore.
+fn record_abandonment(storage: &mut ChainStorage, readiness: &mut Readiness) {
+    readiness.pending_loss = Some(LossKind::Restore);
+    let key = RecordKind::PendingLoss.build_key(ABANDONED_SUFFIX);
+    let changes = vec![
+        LossKind::Restore.build_record(),
+        RecordChange::put(&key, Vec::new()),
+    ];
+    if let Err(error) = storage.change_records(changes) {
+        tracing::warn!("cannot record that the lost checkpoints are abandoned: {error}");
     }
 }
 

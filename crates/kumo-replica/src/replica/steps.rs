@@ -25,9 +25,13 @@ impl Replica {
             Step::ReleaseWaiters => self
                 .group_commit
                 .release_waiters(&context.storage, &mut context.env),
-            Step::StartSync => self
-                .group_commit
-                .start_sync(&mut context.storage, &mut context.env),
+            Step::StartSync => {
+                // The term must be durable with the checkpoints that were committed after `RecoverFromLoss`.
+                if has_chain && !self.is_observer {
+                    self.loss_recovery.track_term(context, &mut self.readiness);
+                }
+                (self.group_commit).start_sync(&mut context.storage, &mut context.env)
+            }
             Step::MaintainStorage => self
                 .maintenance
                 .advance(&mut context.storage, &mut context.env),
