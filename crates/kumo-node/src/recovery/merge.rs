@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use kumo_chain::{ChainState, Checkpoint};
+use kumo_chain::{ChainState, Change, Checkpoint};
 use kumo_log::batch::Batch;
 use kumo_order::recovery::{
     ChainPosition, ChosenHistory, LostChainError, LostChainReader, LostEntries,
@@ -99,6 +99,7 @@ impl Node {
                         if !has_diverged && self.is_shared(&chain, &item.checkpoint)? {
                             continue;
                         }
+                        self.check_rules_support(&chain, &item.checkpoint).await?;
                         let Checkpoint { index, parent, .. } = item.checkpoint;
                         let own_history = &self.shared().history;
                         let own_header = own_history.read_header(index);
@@ -192,6 +193,38 @@ impl Node {
                 .await?;
         }
         Ok(summary)
+    }
+
+    /// Fails if `checkpoint` raises the rules of `chain` to a version that one of its hubs has reported not to implement.
+    /// A hub without a report may be destroyed, so it does not delay the merge.
+    async fn check_rules_support(
+        &self,
+        chain: &ChainState,
+        checkpoint: &Checkpoint,
+    ) -> Result<(), NodeError> {
+        let changes = checkpoint.effects.iter().flat_map(|effect| &effect.changes);
+        let versions = changes.filter_map(|change| match change {
+            Change::SetRulesVersion(version) => Some(*version),
+            _ => None,
+        });
+        let Some(rules_version) =
+            (versions.max()).filter(|version| *version > chain.rules_version())
+        else {
+            return Ok(());
+        };
+        let old_hubs = self.list_fleet().await?.into_iter().filter(|state| {
+            chain.confirmers().find_index(&state.member.key).is_some()
+                && (state.profile.rules_version).is_some_and(|version| version < rules_version)
+        });
+        let names = Vec::from_iter(old_hubs.map(|state| state.member.name));
+        match names.is_empty() {
+            true => Ok(()),
+            false => Err(RequestError::OldConfirmers {
+                rules_version,
+                names,
+            }
+            .into()),
+        }
     }
 
     pub(super) fn read_confirmed_chain(&self) -> Result<ChainState, NodeError> {
