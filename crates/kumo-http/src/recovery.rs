@@ -74,6 +74,20 @@ impl From<RecoveryError> for ApiError {
     fn from(error: RecoveryError) -> Self {
         match error {
             RecoveryError::Node(error) => error.into(),
+            // A merge writes a copy of the bundle, and a record of its progress.
+            RecoveryError::Bundle(kumo_node::BundleError::Io(cause))
+                if matches!(
+                    cause.kind(),
+                    io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded
+                ) =>
+            {
+                let message =
+                    format!("the hub's disk has no space for a copy of the bundle: {cause}");
+                Self::new(StatusCode::INSUFFICIENT_STORAGE, "storage_failed", message)
+            }
+            RecoveryError::Setup(_) => {
+                Self::new(StatusCode::INSUFFICIENT_STORAGE, "storage_failed", error)
+            }
             RecoveryError::Bundle(error) => error.into(),
             RecoveryError::SameChain => Self::new(StatusCode::CONFLICT, "same_chain", error),
             _ => Self::new(StatusCode::BAD_REQUEST, "invalid_bundle", error),
