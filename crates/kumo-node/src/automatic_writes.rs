@@ -129,6 +129,10 @@ pub(crate) async fn save_automatic_writes(
         };
         if let Err(error) = result {
             tracing::debug!("cannot save the application's automatic writes: {error}");
+            // The operator ends this refusal without a change of the view.
+            if matches!(error, NodeError::UnmergedWrites) {
+                last_run = None;
+            }
         }
     }
 }
