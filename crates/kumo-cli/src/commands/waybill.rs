@@ -4,8 +4,10 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use jiff::Timestamp;
+use kumo_documents::normalize_name;
 use kumo_documents::spreadsheet::FileOptions;
 use kumo_documents::waybill::{DispatchDraft, ReceiptDraft, Waybill, find_scanned_shipment};
+use kumo_ledger::query::ShipmentLine;
 use reqwest::Method;
 use serde_json::{Value, json};
 
@@ -84,7 +86,7 @@ fn parse_arrival(text: &str) -> Result<(String, u64)> {
     let (goods, quantity) = text
         .rsplit_once('=')
         .context("expected ITEM=QUANTITY or ITEM@LOT=QUANTITY")?;
-    Ok((kumo_documents::normalize_name(goods), quantity.parse()?))
+    Ok((normalize_name(goods), quantity.parse()?))
 }
 
 pub async fn run_waybill_command(
@@ -141,9 +143,10 @@ pub async fn run_waybill_command(
             let mut date = json!({});
             set_occurred_at(&mut date, occurred_at);
             let has_same_options = |saved: &Value| {
+                let expected_site = site.as_deref().or(saved["to"].as_str());
                 saved["occurred_at"] == date["occurred_at"]
-                    && (arrived.iter())
-                        .all(|(goods, quantity)| has_arrival(saved, goods, *quantity))
+                    && saved["site"].as_str() == expected_site.map(normalize_name).as_deref()
+                    && has_same_arrivals(saved, &arrived, partial)
             };
             let draft: ReceiptDraft = match fetch_draft(client, "receipt", &(), text).await {
                 Ok(draft) => draft,
@@ -171,6 +174,10 @@ pub async fn run_waybill_command(
                 saved["type"] == operation["type"]
                     && saved["shipment"] == operation["shipment"]
                     && has_same_options(saved)
+                    && list_lines(&operation).all(|line| {
+                        (partial && is_listed(line, &arrived))
+                            || !is_left_in_transit(saved, line, &draft.printed_lines)
+                    })
             };
             if !dry_run
                 && let Some(receipt) = options.find_saved_receipt(client, is_same_receipt).await?
@@ -229,11 +236,51 @@ fn is_line_of(line: &Value, goods: &str) -> bool {
     goods == item || goods == format!("{item}@{lot}")
 }
 
-fn has_arrival(receipt: &Value, goods: &str, quantity: u64) -> bool {
-    let mut lines = receipt["lines"].as_array().into_iter().flatten();
-    (lines.find(|line| is_line_of(line, goods)))
-        .map_or(0, |line| line["quantity"].as_u64().unwrap_or(0))
-        == quantity
+fn list_lines(receipt: &Value) -> impl Iterator<Item = &Value> {
+    receipt["lines"].as_array().into_iter().flatten()
+}
+
+/// Returns the `expected` and the `quantity` of a receipt's `line`.
+fn read_quantities(line: &Value) -> [u64; 2] {
+    ["expected", "quantity"].map(|field| line[field].as_u64().unwrap_or(0))
+}
+
+fn is_listed(line: &Value, arrived: &[(String, u64)]) -> bool {
+    arrived.iter().any(|(goods, _)| is_line_of(line, goods))
+}
+
+/// Whether `receipt` has the quantities in `arrived`, no other differences, and no shortage if `is_partial`.
+fn has_same_arrivals(receipt: &Value, arrived: &[(String, u64)], is_partial: bool) -> bool {
+    let has_quantities = arrived.iter().all(|(goods, quantity)| {
+        let line = list_lines(receipt).find(|line| is_line_of(line, goods));
+        line.map_or(0, |line| read_quantities(line)[1]) == *quantity
+    });
+    has_quantities
+        && list_lines(receipt).all(|line| {
+            let [expected, quantity] = read_quantities(line);
+            match is_listed(line, arrived) {
+                true => !is_partial || expected <= quantity,
+                false => expected == quantity,
+            }
+        })
+}
+
+/// Whether `receipt` has left the goods of `draft_line` in transit, as `--partial` does. The draft of a scan that is
+/// received in full may have the `printed_lines` again.
+fn is_left_in_transit(receipt: &Value, draft_line: &Value, printed_lines: &[ShipmentLine]) -> bool {
+    let has_goods = |line: &Value, item: &str, lot: &str| {
+        line["item"] == item && line["lot"].as_str().unwrap_or_default() == lot
+    };
+    let [item, lot] = ["item", "lot"].map(|field| draft_line[field].as_str().unwrap_or_default());
+    let Some([expected, quantity]) =
+        (list_lines(receipt).find(|line| has_goods(line, item, lot))).map(read_quantities)
+    else {
+        return false;
+    };
+    let is_printed = printed_lines.iter().any(|line| {
+        has_goods(draft_line, &line.item, &line.lot) && draft_line["expected"] == line.quantity
+    });
+    expected == quantity && (quantity == 0 || !is_printed)
 }
 
 /// `goods` is `ITEM` or `ITEM@LOT`. Returns the index of its line.

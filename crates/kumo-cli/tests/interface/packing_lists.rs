@@ -62,3 +62,41 @@ fn a_retry_of_a_scanned_receipt_prints_the_first_receipt() {
     assert!(!output.status.success(), "{output:?}");
     assert_eq!(camp.get_quantities("?site=camp")["camp/rice/"], 20);
 }
+
+#[test]
+fn a_receipt_with_other_options_is_refused_under_a_used_key() {
+    let hub = TestNode::start_founder();
+    hub.write_confirmed(&["rice", "oil"].map(|item| build_receive("depot", item, 100)));
+    let option_lists = [
+        "",
+        "--site store",
+        "--arrived rice=6",
+        "--arrived rice=6 --partial",
+        "--arrived rice=0 --partial",
+    ];
+    for (index, first_options) in option_lists.iter().enumerate() {
+        for is_scanned in [false, true] {
+            let shipment = format!("S{index}{}", u8::from(is_scanned));
+            let route = ["--site", "depot", "--to", "camp", "--shipment", &shipment];
+            let arguments = [&["waybill", "send", "-"], &route[..]].concat();
+            hub.run_text(&arguments, b"item,quantity\nrice,10\noil,1\n");
+            let waybill = (hub.get(&format!("/v1/waybill?shipment={shipment}"))).expect_ok();
+            let code = match is_scanned {
+                true => waybill["codes"][0].as_str().unwrap(),
+                false => &shipment,
+            };
+            let receive_shipment = |options: &str| {
+                let mut arguments =
+                    vec!["waybill", "receive", code, "--idempotency-key", &shipment];
+                arguments.extend(options.split_whitespace());
+                hub.run_command(&arguments, b"").status.success()
+            };
+            assert!(receive_shipment(first_options), "{shipment}");
+            assert_eq!(
+                option_lists.map(receive_shipment),
+                option_lists.map(|options| options == *first_options),
+                "after {first_options:?} with {code}"
+            );
+        }
+    }
+}
