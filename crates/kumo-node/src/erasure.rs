@@ -308,6 +308,12 @@ impl DataDirectory {
         if !inventory.is_copied(self, addresses).await? {
             return Ok(Erasure::Pending(inventory));
         }
+        // That record has the names of items, and only the identity gives its path.
+        if let Some(path) = crate::marker::find_restrictions_path(&self.read_identity()?)
+            && let Err(error) = crate::restrictions::remove_record(&path)
+        {
+            tracing::warn!("cannot delete the names of the protected items: {error}");
+        }
         let (source, target) = (self.data_path(), self.path().join(ERASED_DIRECTORY));
         fs::rename(&source, target).map_err(SetupError::for_file(&source))?;
         sync_directory(self.path())?;

@@ -9,7 +9,7 @@ use std::{fs, io};
 use kumo_view::{Restriction, ViewHandle};
 
 use crate::SetupError;
-use crate::directory::{create_private_directory, write_private_file};
+use crate::directory::{create_private_directory, sync_directory, write_private_file};
 
 pub(crate) struct RestrictionRecord {
     path: Option<PathBuf>,
@@ -65,6 +65,15 @@ fn read_restrictions(path: &Path) -> io::Result<Vec<Restriction>> {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
         content => Ok(serde_json::from_slice(&content?)?),
     }
+}
+
+/// Durably deletes the file at `path`, if there is one.
+pub(crate) fn remove_record(path: &Path) -> Result<(), SetupError> {
+    match fs::remove_file(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+        result => result.map_err(SetupError::for_file(path))?,
+    }
+    path.parent().map_or(Ok(()), sync_directory)
 }
 
 fn write_record(path: &Path, content: &str) -> Result<(), SetupError> {

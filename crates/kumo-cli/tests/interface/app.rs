@@ -241,6 +241,25 @@ fn removed_device_uploads_its_writes_and_then_erases_its_data() {
 }
 
 #[test]
+fn erasure_deletes_the_names_of_protected_items() {
+    let hub = TestNode::start_founder();
+    let mut device = AppDevice::join(&hub, "writer");
+    hub.write_confirmed(&[json!({"type": "item.set", "item": "insulin", "protected": true})]);
+    device.start(&[&hub]);
+    let state_path = device.node.get_path("state");
+    let has_restrictions = || {
+        (list_files(&state_path).iter())
+            .any(|path| path.to_string_lossy().ends_with(".restrictions-1.json"))
+    };
+    wait_until("the device stores the restriction", has_restrictions);
+    device.kill();
+    hub.run_json(&["member", "remove", "tablet"]);
+    device.start(&[&hub]);
+    device.wait_until_erased();
+    assert!(!has_restrictions());
+}
+
+#[test]
 fn removed_device_keeps_entries_of_another_member_until_they_are_confirmed() {
     let hub = TestNode::start_founder();
     let mut second_hub = start_hub(&hub, "hub-2");
