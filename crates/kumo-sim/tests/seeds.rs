@@ -174,20 +174,6 @@ fn seeds_that_once_failed_in_combined_modes_keep_every_promise() {
     assert_eq!(violation, None);
 }
 
-/// The seed reaches the case only with the present timing. See `journal/bugs/0.3.0/sweep4.md`.
-#[test]
-#[should_panic(expected = "cannot tell whether a write with this idempotency key was saved")]
-fn known_issue_damage_that_reopens_the_keys_of_release_0_2_0_refuses_a_new_key() {
-    let options = kumo_sim::RunOptions {
-        has_custom_application: true,
-        is_aged: true,
-        ..Default::default()
-    };
-    if let Err(violation) = kumo_sim::run_seed_with_options(1_000_940_008_975, options) {
-        panic!("{violation}");
-    }
-}
-
 #[test]
 fn the_first_fixed_seeds_keep_every_promise() {
     check_seeds(0..SEEDS_PER_TEST);

@@ -7,4 +7,4 @@ The simulator found it, with seed 1000940008975 and `--custom-application --aged
   the third period, so the device had two own logs without a record. By the code, the other damage keeps it from scanning them.
 - **Option, judged by reading.** A log with a birth count could count as one of 0.3.0 or later. A random nonce of an earlier release can state one by chance,
   and its retry would then count twice, so that was not built.
-- **Test.** `known_issue_damage_that_reopens_the_keys_of_release_0_2_0_refuses_a_new_key`. It depends on the seed's timing.
+- **Test.** None. The seed shows it on 6626a24b. It was an expected failure until the next changes moved its timing, and no scripted case was written.

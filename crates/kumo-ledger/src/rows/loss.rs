@@ -44,10 +44,10 @@ impl LossParts {
         row
     }
 
-    /// Whether the rules ignore the row in `period`. The view may collect it later. An open loss keeps its receipt, since
+    /// Whether the rules ignore the row in `period`. The view may collect it later. An open loss keeps the row, since
     /// a decision about any other loss could otherwise take it.
     pub fn is_expired(&self, period: i64) -> bool {
-        self.period < period - 1 && self.iter_open_receipts().next().is_none()
+        self.period < period - 1 && !self.parts.iter().any(LossPart::is_open)
     }
 
     /// Returns what remains of the losses that a writer saw with `receipts`. Without those, it is the loss row's quantity.

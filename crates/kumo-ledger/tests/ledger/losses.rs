@@ -118,6 +118,18 @@ fn old_open_loss_outlasts_the_withdrawal_and_the_repeated_acknowledgment_of_anot
 }
 
 #[test]
+fn open_loss_of_rules_5_outlasts_the_late_withdrawal_of_another() {
+    let mut view = View::with_version(5).with_stock(1000);
+    lose_rice(&mut view, "A", 8);
+    view.raise_rules();
+    let [_, receipt] = lose_rice(&mut view, "B", 5);
+    view.write("ana", build_acknowledgment(5));
+    view.start_periods(2);
+    view.write("ana", build_decision("entry.reverse", &receipt));
+    assert_eq!(view.get_loss(), Some(8));
+}
+
+#[test]
 fn negative_loss_of_rules_5_waits_for_the_reversal_of_its_acknowledgment() {
     let mut view = View::with_version(5).with_stock(1000);
     let [_, receipt] = lose_rice(&mut view, "A", 90);

@@ -15,6 +15,7 @@ use crate::{
     RequestError,
     context::{Context, records::RecordKind, storage::ChainStorage},
     local_log::readiness::Readiness,
+    replication::bundle::import::may_import_backup,
     rpc::{Call, Destination, Method, RpcRequest, send_request},
 };
 
@@ -62,7 +63,8 @@ impl ImportNotices {
             env,
         } = context;
         let has_lost_data = RecordKind::DataLoss.is_present(storage);
-        if !has_lost_data {
+        let may_have_backup = may_import_backup(storage, &env.key());
+        if !may_have_backup {
             readiness.discard_unknown_count();
         }
         // A hub that the rest of the backup promotes is no confirmer of the partial chain.
@@ -84,7 +86,7 @@ impl ImportNotices {
             false => {
                 // An intact device whose chain has passed the end of the bundle lacks no checkpoint of it.
                 (readiness.find_required_count())
-                    .is_some_and(|count| has_lost_data || count >= storage.checkpoint_count())
+                    .is_some_and(|count| may_have_backup || count >= storage.checkpoint_count())
                     && peers.local_status().quorum_distance.is_none()
             }
         };

@@ -241,7 +241,7 @@ impl Readiness {
         self.stated_count = None;
     }
 
-    /// Stops waiting for the rest of a bundle that states no length. Only a node that has lost data waits for that.
+    /// Stops waiting for the rest of a bundle that states no length. Only a non-member or a node that has lost data waits for that.
     pub fn discard_unknown_count(&mut self) {
         self.stated_count.take_if(|count| *count == u64::MAX);
         if self.import_state == ImportState::PartialChain(u64::MAX) {

@@ -173,7 +173,7 @@ impl Replica {
         {
             replica.readiness.resume_import(count);
         }
-        resume_unfinished_import(&replica.context.storage, &mut replica.readiness);
+        resume_unfinished_import(&replica.context, &mut replica.readiness);
         match config.genesis {
             Some(genesis) => replica
                 .context
@@ -385,7 +385,7 @@ impl Replica {
     /// Makes everything durable. No [`Output::Sync`] may be running.
     pub fn close(mut self) {
         self.links.end_hub_contact(&mut self.context);
-        store_required_count(&mut self.context.storage, None);
+        store_required_count(&mut self.context, None);
         if let Err(error) = self.context.storage.close() {
             tracing::error!("cannot sync at shutdown: {error}");
         }

@@ -77,10 +77,12 @@ impl Replica {
                 let result = self.import_record(&record);
                 if let Err(RequestError::InvalidRecord(_)) = result {
                     self.readiness.discard_stated_count();
-                    let storage = &mut self.context.storage;
-                    let own_count = storage.history().checkpoint_count();
+                    let own_count = self.context.storage.history().checkpoint_count();
                     let count = self.readiness.find_required_count();
-                    store_required_count(storage, count.filter(|count| *count > own_count));
+                    store_required_count(
+                        &mut self.context,
+                        count.filter(|count| *count > own_count),
+                    );
                 }
                 return result.map(Some);
             }
@@ -104,17 +106,17 @@ impl Replica {
             }
             Request::BeginImport => {
                 self.readiness.begin_import();
-                store_required_count(&mut context.storage, self.readiness.find_required_count());
+                store_required_count(context, self.readiness.find_required_count());
                 Reply::Done
             }
             Request::StateImportLength { checkpoint_count } => {
                 self.readiness.record_stated_count(checkpoint_count);
-                store_required_count(&mut context.storage, self.readiness.find_required_count());
+                store_required_count(context, self.readiness.find_required_count());
                 return Ok(Some(Reply::Done));
             }
             Request::FinishImport { checkpoint_count } => {
                 finish_import(context, &mut self.readiness, checkpoint_count)?;
-                store_required_count(&mut context.storage, self.readiness.find_required_count());
+                store_required_count(context, self.readiness.find_required_count());
                 return Ok(Some(Reply::Done));
             }
             Request::TrustDisk { accepts_data_loss } => {

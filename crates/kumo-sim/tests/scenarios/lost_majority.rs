@@ -266,6 +266,25 @@ fn wiped_hubs_resume_from_the_whole_backup_of_a_non_member() -> TestResult {
 }
 
 #[test]
+fn a_crash_of_a_new_non_member_does_not_end_the_wait_for_its_truncated_backup() -> TestResult {
+    let (mut cluster, [_, records]) = wipe_hubs_beside_non_member()?;
+    let longer = [&records[..], &[Default::default()]].concat();
+    assert!(import_on_non_member(&mut cluster, &longer, records.len())?);
+    let checkpoint_count = cluster.chain().checkpoint_count();
+    let request = Request::StateImportLength { checkpoint_count };
+    assert!(cluster.run_command(NON_MEMBER, request)?.is_ok());
+    cluster.stop_node(NON_MEMBER, false);
+    cluster.start_node(NON_MEMBER)?;
+    assert!(import_on_non_member(&mut cluster, &[], 0)?);
+    assert!(!import_on_non_member(
+        &mut cluster,
+        &records,
+        records.len()
+    )?);
+    Ok(())
+}
+
+#[test]
 fn wiped_hubs_wait_for_the_rest_of_the_truncated_backup_of_a_non_member() -> TestResult {
     let (mut cluster, [older, newer]) = wipe_hubs_beside_non_member()?;
     let longer = [&newer[..], &[Default::default()]].concat();

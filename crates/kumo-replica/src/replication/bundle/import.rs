@@ -1,6 +1,6 @@
 //! Applies the records of a bundle as a peer's messages would be applied.
 
-use kumo_log::codec;
+use kumo_log::{PublicKey, codec};
 use kumo_store::StoreError;
 
 use super::{
@@ -110,9 +110,16 @@ pub(crate) fn finish_import(
     Ok(())
 }
 
-/// Records the unfinished import of a node that has lost data, so that a crash does not let it confirm over the rest.
-pub(crate) fn store_required_count(storage: &mut ChainStorage, count: Option<u64>) {
-    let count = count.filter(|_| RecordKind::DataLoss.is_present(storage));
+/// Whether hubs may restore their chain from the imports of the node with `key`: it has lost data, or is no member.
+pub(crate) fn may_import_backup(storage: &ChainStorage, key: &PublicKey) -> bool {
+    RecordKind::DataLoss.is_present(storage)
+        || !storage.has_chain()
+        || storage.chain().membership().get_member(key).is_none()
+}
+
+/// Records the unfinished import of a backup, so that a crash lets no hub confirm over the rest.
+pub(crate) fn store_required_count(Context { storage, env, .. }: &mut Context, count: Option<u64>) {
+    let count = count.filter(|_| may_import_backup(storage, &env.key()));
     if RecordKind::UnfinishedImport.read(storage, &[]) == count {
         return;
     }
@@ -127,9 +134,12 @@ pub(crate) fn store_required_count(storage: &mut ChainStorage, count: Option<u64
 }
 
 /// Continues to wait for the rest of an import that a crash has interrupted.
-pub(crate) fn resume_unfinished_import(storage: &ChainStorage, readiness: &mut Readiness) {
+pub(crate) fn resume_unfinished_import(
+    Context { storage, env, .. }: &Context,
+    readiness: &mut Readiness,
+) {
     if let Some(count) = RecordKind::UnfinishedImport.read(storage, &[])
-        && RecordKind::DataLoss.is_present(storage)
+        && may_import_backup(storage, &env.key())
     {
         readiness.record_imported_checkpoints(count);
     }
