@@ -1,7 +1,7 @@
 """Escrow: history damage that the peers repair completely flags no row.
 
 One flipped bit takes the last checkpoints of the owner hub-0, which has no unconfirmed write. Its process starts twice
-before it reaches a peer. With --control, its machine reboots between those starts.
+before it reaches a peer. With --control, it starts once.
 """
 
 import sys
@@ -29,13 +29,13 @@ def check_damage(root):
     for node in device, *hubs:
         node.stop_process()
     flip_bit(history_path, find_checkpoint_offset(history_path, start_offset))
-    hub.start_process()
-    hub.reboot_machine() if IS_CONTROL else hub.stop_process()
+    if not IS_CONTROL:
+        hub.start_process().stop_process()
     for node in hubs:
         node.start_process()
     wait_for_automatic_writes(hub.wait_until_ready(), *other_hubs)
-    (row,) = hub.list_items("/v1/stock?view=confirmed")
-    return [f"the repair has flagged {row}"] if row.get("needs_recount") else []
+    list_flagged_rows = lambda: [row for row in hub.list_items("/v1/stock?view=confirmed") if row.get("needs_recount")]
+    return [f"the repair has flagged {row}" for row in poll_until(list_flagged_rows, 15) or []]
 
 
 run_scenario(check_damage)
