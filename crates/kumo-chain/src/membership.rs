@@ -381,6 +381,14 @@ impl Membership {
         get_value_at(&self.settings.rules_versions, checkpoint_count)
     }
 
+    /// The checkpoint count from which entries have at least `rules_version`, unless the genesis record has it already.
+    pub fn find_raise_count(&self, rules_version: u32) -> Option<u64> {
+        (self.settings.rules_versions.iter())
+            .find(|(_, version)| *version >= rules_version)
+            .map(|&(count, _)| count)
+            .filter(|&count| count > 0)
+    }
+
     /// The engine's settings for entries that follow `checkpoint_count` checkpoints.
     pub fn get_parameters_at(&self, checkpoint_count: u64) -> Parameters {
         find_value_at(&self.settings.parameters, checkpoint_count).unwrap_or(Parameters::FIRST)

@@ -399,7 +399,7 @@ pub enum RequestError {
     },
     /// The changes would leave confirmers that have not shown that they implement the rules.
     #[error(
-        "every hub must support rules version {rules_version}, which is not shown for {}; upgrade and connect each, or remove it",
+        "every hub must support rules version {rules_version}, which is not shown for {}; upgrade and connect each, or demote it with `kumo member add --demote`",
         names.join(", ")
     )]
     OldConfirmers {

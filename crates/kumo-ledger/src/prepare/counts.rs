@@ -125,7 +125,18 @@ impl Preparer<'_> {
         is_prompt: bool,
     ) -> bool {
         let variance = row.last_count.variance();
-        let may_precede_earlier_count = row.last_count.may_earlier_count_include(delta);
+        // Earlier rules stored no variance of the counts before the last.
+        let (periods, first_period) = (
+            &self.executor.context.writer.periods,
+            self.executor.period - 1,
+        );
+        let is_raise_recent = (self
+            .view
+            .membership
+            .find_raise_count(crate::RULES_VERSION_6))
+        .is_some_and(|count| periods.find_period(count) >= first_period);
+        let may_precede_earlier_count = row.last_count.may_earlier_count_include(delta)
+            || (is_raise_recent && row.count_since(row.counts, first_period) > 1);
         if row.counted_at() > Some(max_time) && row.last_count.has_doubtful_history() {
             // The count includes a larger outflow only together with an inflow, which then sets the flag.
             return (variance != 0 && (delta > 0 || variance <= delta))

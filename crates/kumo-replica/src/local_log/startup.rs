@@ -89,9 +89,14 @@ pub(crate) fn inspect_disk(
         Some(is_match) => !is_match,
         None => config.is_data_copied,
     };
-    let is_restored =
-        is_replaced || (is_shorter && !is_damaged) || (is_empty && !marker.is_unused_key());
-    let has_lost_data = is_damaged || is_restored;
+    // An earlier process may have handled the damage that has shortened the chain.
+    let is_shortened_by_damage = is_damaged
+        || (storage.lacks_lost_checkpoints()
+            && LossKind::read_record(storage) == Some(LossKind::Damage));
+    let is_restored = is_replaced
+        || (is_shorter && !is_shortened_by_damage)
+        || (is_empty && !marker.is_unused_key());
+    let has_lost_data = is_damaged || is_shorter || is_restored;
     let new_loss = has_lost_data.then_some(match is_restored {
         true => LossKind::Restore,
         false => LossKind::Damage,
