@@ -50,3 +50,15 @@ with the two changes below. Twelve failed. "Before" is the same seed on f08ab6ee
 | 1830011874, `--aged` | The operator's: hubs waited for a device's truncated bundle, and it ignored their advice. | Fails | It runs `acknowledge-loss` on the hub. |
 | 1830016933, 1000830016228, 2000830017556, 1000830019368 | The simulator's: it reads an archive on a disk that has crashed, outside the node's events. The first fix of [K47](K47.md) had dropped a read that cached the block. | Not run | That read is back. |
 | 830018838, `--periods --aged` | The simulator's: the same, while it reads a status. It also fails on af6ee924. | Not run | Such a node has no status. |
+
+## Before release 0.4.0
+
+Another 15,600 fresh seeds ran in 13 combinations of modes and all four ranges. Three failed, each also on dbf69b5f. The later changes to unfinished imports had no sweep.
+
+| Build | Seeds | Failed | Cause | Change |
+| --- | ---: | --- | --- | --- |
+| d5e3f85f | 7,400 | 940005668, `--late-retries` | The operator's: it ignored the hubs' advice about a truncated bundle, because the importer was a hub without a vote. | It follows that advice. |
+| 81932c92 | 1,000 | None | | |
+| 0673399e | 2,900 | 2000940009178 | The checker's: a damaged node staged its own write, whose dependency was confirmed in a retired log that it had yet to look up. | It accepts exactly that. |
+| | | 1000940008975, `--custom-application --aged` | **Open:** [sweep4](sweep4.md). | None. |
+| 6626a24b | 4,300 | None | | |

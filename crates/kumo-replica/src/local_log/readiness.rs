@@ -215,10 +215,14 @@ impl Readiness {
         self.download_progress_at = self.download_progress_at.max(received_at);
     }
 
-    /// Reports the end of a bundle without checkpoints, which cannot complete the chain of an unfinished one.
-    pub fn finish_entry_import(&mut self) {
-        self.stated_count = None;
-        if self.import_state == ImportState::Started {
+    /// Reports the end of a bundle without checkpoints. It replaces an unfinished one only up to the count that it
+    /// states, and that the node's own chain of `checkpoint_count` has.
+    pub fn finish_entry_import(&mut self, checkpoint_count: u64) {
+        let stated_count = self.stated_count.take().filter(|count| *count != u64::MAX);
+        if self.import_state == ImportState::Started
+            || stated_count
+                .is_some_and(|count| self.covers_partial_chain(count.min(checkpoint_count)))
+        {
             self.import_state = ImportState::Finished;
         }
     }
@@ -552,8 +556,31 @@ mod tests {
                 readiness.record_imported_checkpoints(1);
             }
             readiness.begin_import();
-            readiness.finish_entry_import();
+            readiness.finish_entry_import(1);
             assert_eq!(readiness.is_import_unfinished(), has_checkpoints);
+        }
+    }
+
+    #[test]
+    fn a_repeated_bundle_without_checkpoints_replaces_its_interrupted_attempt() {
+        for (stated_counts, own_count, is_unfinished) in [
+            ([5, 5], 5, false),
+            ([5, 5], 9, false),
+            ([5, 5], 4, true),
+            ([9, 5], 9, true),
+            ([5, u64::MAX], 9, true),
+        ] {
+            let mut readiness = Readiness::new(Duration::ZERO, Origin::View, 0);
+            for count in stated_counts {
+                readiness.begin_import();
+                readiness.record_stated_count(count);
+            }
+            readiness.finish_entry_import(own_count);
+            assert_eq!(
+                readiness.is_import_unfinished(),
+                is_unfinished,
+                "{stated_counts:?} on {own_count}"
+            );
         }
     }
 

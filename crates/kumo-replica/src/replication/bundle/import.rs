@@ -86,7 +86,7 @@ pub(crate) fn finish_import(
     bundle_checkpoint_count: u64,
 ) -> Result<(), StoreError> {
     if bundle_checkpoint_count == 0 {
-        readiness.finish_entry_import();
+        readiness.finish_entry_import(storage.history().checkpoint_count());
     } else if storage.has_chain() {
         // A device must work on any whole bundle, and has no vote with which to confirm over the rest of another.
         // That rest may enrol a non-member as a confirmer.
