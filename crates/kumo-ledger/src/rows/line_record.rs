@@ -33,8 +33,11 @@ pub struct LineRecord {
     pub acceptance: Option<LastAcceptance>,
     /// What amendments have added to the dispatch of the open goods.
     pub dispatch_increase: u64,
-    /// Whether the balance is negative after a return or a reduced dispatch, so that the next trip must not absorb it.
+    /// Whether the balance is negative after a return, an amendment or a receipt of more than was open, so that the next trip must not absorb it.
     pub is_overdrawn: bool,
+    /// Whether an amendment has given a whole receipt a loss while the line had a balance. If that is a part, its goods
+    /// are still on the road.
+    pub has_doubtful_loss: bool,
     /// The last period in which a dispatch covered only a part of the early receipts, which may be those of other trips.
     pub mixed_period: Option<i64>,
     /// The ended trips whose receipts are returns or differ from their dispatches, oldest first.
@@ -173,6 +176,7 @@ impl LineRecord {
     pub(crate) fn trim_record(mut self, balance: i64, is_name_reusable: bool) -> Option<Self> {
         self.has_several_dispatches &= balance > 0;
         self.is_overdrawn &= balance < 0 && is_name_reusable;
+        self.has_doubtful_loss &= balance != 0;
         if balance <= 0 {
             self.dispatch_increase = 0;
         }
@@ -200,7 +204,7 @@ impl LineRecord {
         let has_other_trip = (is_name_reusable && self.acceptance.is_some())
             || self.mixed_period.is_some()
             || !self.previous_trips.is_empty();
-        match is_needed || self.is_overdrawn {
+        match is_needed || self.is_overdrawn || self.has_doubtful_loss {
             true => Some(self),
             false => has_other_trip.then(|| Self {
                 acceptance: self.acceptance,

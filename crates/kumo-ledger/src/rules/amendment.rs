@@ -89,6 +89,10 @@ impl Executor<'_> {
                 || (writer_period.is_outdated && !is_open_conflict && lacks_decisions),
             ..Repost::new(decision, writer_period, operation_index)
         };
+        // Nothing else may contradict a return of the goods of a reversed delivery.
+        if row.is_void && self.has_rules_6() && matches!(old.kind, MovementKind::Receipt(_)) {
+            self.flag_route(&old, RecountCauses::DECISION);
+        }
         let mut line_records = Vec::new();
         if repost.sign != 0 {
             line_records = self.post_transit_difference(id, &old, &new);

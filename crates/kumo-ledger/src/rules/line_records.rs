@@ -106,7 +106,7 @@ impl Executor<'_> {
         });
         let writer_period = repost.map_or(self.writer_period, |repost| repost.writer_period);
         let is_dispatch = matches!(movement.kind, MovementKind::Dispatch(_));
-        let may_cover_receipt = is_dispatch && self.transaction.get(slot).is_some();
+        let had_row = self.transaction.get(slot).is_some();
         let records = self.post_transit(slot, name, is_dispatch.then_some(id), waybill, postings);
         if !self.has_rules_6() {
             return;
@@ -117,8 +117,14 @@ impl Executor<'_> {
         if let Some(waybill) = waybill.filter(|&waybill| waybill != name) {
             self.record_paper_number(waybill, movement);
         }
-        let leaves_early_receipt = may_cover_receipt
-            && (self.read_transit(slot).lines.iter()).any(|line| line.quantity < 0);
+        let leaves_early_receipt = had_row && {
+            let row = self.read_transit(slot);
+            (row.lines.iter()).any(|line| line.quantity < 0)
+                && (is_dispatch
+                    || (movement.transit_postings()).any(|posting| {
+                        (posting.quantity + 1..0).contains(&row.get_quantity(&posting))
+                    }))
+        };
         let is_routine = records.is_empty()
             && repost.is_none()
             && !is_early_acceptance(operation)
@@ -211,7 +217,7 @@ impl Executor<'_> {
         });
         let records = self.post_transit(slot, name, None, operation.find_waybill(), postings);
         let is_dispatch = matches!(movement.kind, MovementKind::Dispatch(_));
-        if repost.sign == 0 || !self.has_rules_6() || (records.is_empty() && !is_dispatch) {
+        if repost.sign == 0 || !self.has_rules_6() {
             return;
         }
         self.update_line_records(
@@ -227,7 +233,17 @@ impl Executor<'_> {
                         let source = this.find_stock(line.posting.stock_keys()[0]);
                         line.record.is_overdrawn = source.may_have_stray_receipt;
                     }
-                    false => line.record.has_corrected_part = false,
+                    false => {
+                        line.record.has_corrected_part = false;
+                        // A return takes, or has taken, what this part had left in transit.
+                        if receipt.is_some_and(|last| last.is_return && last.id != repost.target_id)
+                        {
+                            this.flag_stock(line.posting.stock_keys()[0], RecountCauses::DECISION);
+                        } else if line.balance + line.posting.quantity > 0 {
+                            line.record.net_increase =
+                                (line.record.net_increase).saturating_sub(line.posting.quantity);
+                        }
+                    }
                 }
                 (line.record.previous_trips).retain(|trip| trip.receipt.id != repost.target_id);
                 let acceptance = receipt
@@ -406,7 +422,12 @@ impl Executor<'_> {
                     }
                     AmendedTrip::Last => {
                         amend_line(this, line);
-                        line.record.is_overdrawn |= is_dispatch && line.balance < old_balance;
+                        line.record.is_overdrawn |=
+                            line.balance < old_balance && (is_dispatch || old_balance >= 0);
+                        line.record.has_doubtful_loss |= !is_dispatch
+                            && amendment.expected.is_none()
+                            && old_line.quantity == old_line.expected
+                            && quantity < expected;
                         match old_balance {
                             ..=0 => old_line.quantity > 0 && line.balance > 0,
                             // Nothing shows whether the open goods are those of this dispatch.
@@ -424,7 +445,7 @@ impl Executor<'_> {
                     false => amendment.is_of_part() && trip != AmendedTrip::Last,
                 };
                 if change != 0 && has_remainder && is_unmatched {
-                    this.flag_unsettled_line(line);
+                    this.flag_unsettled_line(line, trip != AmendedTrip::Last || old_balance > 0);
                 }
             },
         );
@@ -546,6 +567,7 @@ impl Executor<'_> {
         let mut record = std::mem::take(&mut line.record);
         line.record = record.take_earlier_trips();
         line.record.is_overdrawn = record.is_overdrawn;
+        line.record.has_doubtful_loss = record.has_doubtful_loss;
         line.record.acceptance = record.acceptance.map(|acceptance| LastAcceptance {
             has_dispatch: true,
             ..acceptance
@@ -588,7 +610,7 @@ impl Executor<'_> {
         }
         // It has absorbed what remained of another trip.
         if record.is_overdrawn && line.balance > 0 {
-            self.flag_unsettled_line(line);
+            self.flag_unsettled_line(line, true);
         }
         if is_ambiguous && (line.balance > 0 || line.record.receipt.is_none()) {
             self.flag_stock(line.posting.stock_keys()[1], RecountCauses::STRAY_RECEIPT);
@@ -672,20 +694,23 @@ impl Executor<'_> {
         } else if has_missed_increase
             || (receipt.is_return && line.balance <= line.record.net_increase)
         {
-            self.flag_unsettled_line(line);
+            self.flag_unsettled_line(line, false);
         }
-        line.record.is_overdrawn |= receipt.is_return;
+        if receipt.is_return && line.record.has_doubtful_loss {
+            self.flag_unsettled_line(line, true);
+        }
+        line.record.is_overdrawn |= receipt.is_return || old_balance > 0;
         line.record.is_overdrawn |= ended_receipt.is_none()
             && old_balance >= 0
             && line.balance.unsigned_abs() <= line.record.reduction;
     }
 
     /// Flags the destination of `line`, whose balance has a remainder of an ended trip. The source is flagged too if goods
-    /// have recently returned to it, since a return copies its quantity from the line.
-    fn flag_unsettled_line(&mut self, line: &PostedLine<'_>) {
+    /// have recently returned to it, or if `flags_source`, since a return copies its quantity from the line.
+    fn flag_unsettled_line(&mut self, line: &PostedLine<'_>, flags_source: bool) {
         let [source, destination] = line.posting.stock_keys();
         self.flag_stock(destination, RecountCauses::DECISION);
-        if self.find_stock(source).may_have_stray_receipt {
+        if flags_source || self.find_stock(source).may_have_stray_receipt {
             self.flag_stock(source, RecountCauses::DECISION);
         }
     }

@@ -216,3 +216,48 @@ fn amendment_of_a_zero_line_before_a_count_flags_its_row() {
     view.write("bo", build_amendment(&receipt, 30));
     assert_eq!(view.get_state("south"), (0, RecountCauses::DECISION));
 }
+
+#[test]
+fn return_that_missed_the_reversal_of_a_part_flags_the_source() {
+    let mut view = View::new().with_stock(1000);
+    view.write("ana", dispatch_rice(100));
+    let part = view.write("bo", receive_rice(25, 25));
+    let reversal = view.write_offline("bo", build_decision("entry.reverse", &part));
+    let cancellation = view.write_offline("ana", build_handoff_end("cancel", "S"));
+    for view in merge_in_each_order(&view, &[cancellation], &[reversal]) {
+        assert_eq!(view.get_state("north"), (975, RecountCauses::DECISION));
+    }
+}
+
+#[test]
+fn trip_that_takes_the_remainder_of_another_flags_the_source() {
+    let operations = vec![receive_rice(100, 100), dispatch_rice(50)];
+    let mut views = merge_with_amendment([100, 90], operations);
+    let mut view = View::new().with_stock(1000);
+    view.write("ana", dispatch_rice(100));
+    for json in [
+        receive_rice(24, 24),
+        receive_rice(80, 80),
+        dispatch_rice(50),
+    ] {
+        view.write("bo", json);
+    }
+    views.push(view);
+    for view in views {
+        assert_eq!(view.get_state("north").1, RecountCauses::DECISION);
+    }
+}
+
+#[test]
+fn return_after_the_amendment_of_an_early_part_flags_the_source() {
+    let view = View::new().with_stock(1000);
+    let dispatch = view.write_offline("ana", dispatch_rice(100));
+    let mut device = view.clone();
+    let part = device.write("bo", receive_rice(35, 35));
+    let amendment = device.write("bo", build_amendment(&part, 15));
+    for mut view in merge_in_each_order(&view, &[dispatch], &[part, amendment]) {
+        assert_eq!(view.get_exact_balances(), [900, 15]);
+        view.write("ana", build_handoff_end("cancel", "S"));
+        assert_eq!(view.get_state("north"), (965, RecountCauses::DECISION));
+    }
+}
