@@ -137,6 +137,8 @@ impl Executor<'_> {
         let ends_line = is_early_acceptance(operation)
             && !movement.options.is_additional
             && writer_period.period != EARLIER_RULES_PERIOD
+            // It may repeat the acceptance of an earlier trip.
+            && !repost.is_some_and(|repost| repost.needs_transit)
             // An amendment of the conflict has stated what it expected.
             && (repost.is_none() || !self.is_operation_amended(id, target_index));
         let decided_index = repost.map(|repost| repost.target_index);

@@ -261,3 +261,20 @@ fn return_after_the_amendment_of_an_early_part_flags_the_source() {
         assert_eq!(view.get_state("north"), (965, RecountCauses::DECISION));
     }
 }
+
+#[test]
+fn corrected_repetition_of_an_early_acceptance_ends_no_later_trip() {
+    let mut view = View::new().with_stock(100);
+    let repetition = view.write_offline("cy", build_acceptance(10));
+    view.write("ana", build_offer(10));
+    view.write("bo", build_acceptance(10));
+    assert_eq!(view.merge(&repetition), "not_found");
+    view.write("ana", build_offer(50));
+    view.write("ana", build_decision("conflict.correct", &repetition));
+    assert_eq!(get_accounts(&view), (vec![40], None));
+    assert!(
+        view.get_state("south")
+            .1
+            .contains(RecountCauses::REPEATED_RECEIPT)
+    );
+}
