@@ -74,3 +74,24 @@ The review of [changed tests](changed-tests.md) narrowed the excuse for ambiguou
 | 3,023,041,753 | An early receipt had used up two of three offers, and an early acceptance ended the third. Its loss is false, with no flag. | Fixed: [trips8](trips8.md). |
 
 **The goal of 200,000 histories on the final code is missed.** 51,500 ran from 3,024,000,000 after the last fix, and all passed.
+
+## The sweeps of rules 6
+
+| Build | First seed | Histories | Failed |
+| --- | --- | ---: | --- |
+| The first fixes of [trips8](trips8.md) | 3,030,000,000 | 92,000 | 3,030,012,823, 3,030,062,290, 3,030,082,051 |
+| f7c83ae4 | 3,031,000,000 | 58,000 | 3,031,009,164, 3,031,018,511 |
+| c925c15b | 3,032,000,000 | 55,000 | None |
+| a15057ca | 3,033,000,000 | 216,000 | 3,033,205,476 |
+
+| Seed | How it showed | State |
+| --- | --- | --- |
+| 3,030,012,823 | A second resolution of an acknowledgment's conflict merged two periods later, and reopened a loss. | Fixed: it skips the acknowledgment. |
+| 3,030,062,290 | The correction of a delivery was contradicted, and the source of a false return had no flag. | Fixed: it flags both ends. |
+| 3,030,082,051 | A short acceptance had the quantity of another trip on the road, which took it over and flagged the row. | The model now accepts that flag. |
+| 3,031,009,164 | A replay of one site took the row of a much later correction for that of the first. | Fixed: it reports the gap. |
+| 3,031,018,511 | A first attempt from before the raise counted twice with no flag. | Fixed in 3b7dc7c3. No release has it. |
+| 3,033,205,476 | An early acceptance ended another trip, and its own dispatch merged two periods later with no flag. | Open, with an expected-failure test. The view has forgotten the acceptance, so each outdated dispatch with a reusable name would need a flag. |
+
+c925c15b also passed 5,000 histories of variances and 2,000 of escrow. The rules changed again after a15057ca, for [returns2](returns2.md) to [returns4](returns4.md),
+[recoveries4](recoveries4.md) and [trips9](trips9.md).

@@ -90,7 +90,9 @@ impl Executor<'_> {
             ..Repost::new(decision, writer_period, operation_index)
         };
         // Nothing else may contradict a return of the goods of a reversed delivery.
-        if row.is_void && self.has_rules_6() && matches!(old.kind, MovementKind::Receipt(_)) {
+        let may_be_void = row.is_void
+            || (writer_period.is_outdated && !is_open_conflict && row.decision_count == 0);
+        if may_be_void && self.has_rules_6() && matches!(old.kind, MovementKind::Receipt(_)) {
             self.flag_route(&old, RecountCauses::DECISION);
         }
         let mut line_records = Vec::new();

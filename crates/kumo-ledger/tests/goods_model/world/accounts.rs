@@ -377,3 +377,10 @@ fn a_row_is_replayed_after_an_entry_has_invalidated_its_reconcile() {
 fn a_decision_on_an_open_conflict_corrects_the_reconcile_that_posted_it() {
     check_delivery_seeds(&[1246, 19_611]);
 }
+
+#[test]
+#[should_panic(expected = "transit:")]
+fn known_issue_a_dispatch_that_merges_two_periods_after_its_acceptance_sets_no_flag() {
+    let mut world = World::new(3_033_205_476, None);
+    world.run_history(&Default::default()).unwrap();
+}
