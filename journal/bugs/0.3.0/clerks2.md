@@ -6,6 +6,6 @@ A model tester found it.
 - **Cause.** A return copies its quantity from the line, and flagged its source only while the line was negative.
 - **Fix.** In either order, an increase that remains in transit after its line has ended flags the destination, and after a return the source.
 - **The same after a part.** A return leaves a record for two periods, of about 45 bytes per line. An amendment of an earlier part's quantity flags the source, in either order.
-- **Open.** After the name's next dispatch, the draft amends only the part's quantity, and no rule can tell the part from a whole receipt of another trip.
+- **After the name's next dispatch,** no rule can tell the part from a whole receipt of another trip. Amending or reversing either flags the source, while the line's record has a return.
 - **Tests.** `cancellation_that_missed_an_increase_flags_the_source`, `return_that_missed_the_reduction_of_a_part_flags_the_source`,
-  `known_issue_a_part_that_is_amended_after_its_return_and_the_next_trip_leaves_the_source_unflagged`. `fault_tests/clerks/return_misses_reduced_part.py`. `fault_tests/clerks/cancellation_misses_increased_offer.py`.
+  `part_that_is_amended_after_its_return_and_the_next_trip_flags_the_source`. `fault_tests/clerks/return_misses_reduced_part.py`. `fault_tests/clerks/cancellation_misses_increased_offer.py`.

@@ -158,6 +158,11 @@ impl LineRecord {
         }
     }
 
+    /// Whether a return has ended one of the `previous_trips`.
+    pub(crate) fn has_earlier_return(&self) -> bool {
+        (self.previous_trips.iter()).any(|trip| trip.receipt.is_return)
+    }
+
     /// Keeps at most `max_count` of the `previous_trips`.
     pub(crate) fn truncate_previous_trips(&mut self, max_count: usize) {
         let excess_count = self.previous_trips.len().saturating_sub(max_count);

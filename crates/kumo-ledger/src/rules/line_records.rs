@@ -229,6 +229,13 @@ impl Executor<'_> {
             Some(repost.target_index),
             &mut |this, _, line| {
                 let receipt = line.record.receipt;
+                let is_recorded = (line
+                    .record
+                    .previous_trips
+                    .iter()
+                    .map(|trip| trip.receipt)
+                    .chain(receipt))
+                .any(|other| other.id == repost.target_id);
                 match is_dispatch {
                     true => {
                         line.record = line.record.take_earlier_trips();
@@ -239,6 +246,7 @@ impl Executor<'_> {
                         line.record.has_corrected_part = false;
                         // A return takes, or has taken, what this part had left in transit.
                         if receipt.is_some_and(|last| last.is_return && last.id != repost.target_id)
+                            || (!is_recorded && line.record.has_earlier_return())
                         {
                             this.flag_stock(line.posting.stock_keys()[0], RecountCauses::DECISION);
                         } else if line.balance + line.posting.quantity > 0 {
@@ -403,9 +411,15 @@ impl Executor<'_> {
                     AmendedTrip::Previous(index) => Some(line.record.previous_trips[index].receipt),
                     AmendedTrip::Unrecorded => None,
                 };
+                // A whole receipt leaves no record, so it may be a part of any trip.
+                let may_be_earlier_part = old_line.quantity == old_line.expected
+                    && amendment.expected.is_none()
+                    && !last_receipt.is_some_and(|last| is_target(&last))
+                    && line.record.has_earlier_return();
                 if !is_dispatch
                     && quantity != old_line.quantity
-                    && last_receipt.is_some_and(|last| last.is_return && !is_target(&last))
+                    && (may_be_earlier_part
+                        || last_receipt.is_some_and(|last| last.is_return && !is_target(&last)))
                 {
                     this.flag_stock(line.posting.stock_keys()[0], RecountCauses::DECISION);
                 }

@@ -192,9 +192,7 @@ fn late_amendment_of_a_part_changes_only_its_own_trip_or_flags_its_row() {
 }
 
 #[test]
-#[should_panic(expected = "the source has no flag")]
-fn known_issue_a_part_that_is_amended_after_its_return_and_the_next_trip_leaves_the_source_unflagged()
- {
+fn part_that_is_amended_after_its_return_and_the_next_trip_flags_the_source() {
     let mut view = View::new().with_stock(1000);
     view.write("ana", dispatch_rice(100));
     let part = view.write("bo", receive_rice(40, 40));
