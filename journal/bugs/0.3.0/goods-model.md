@@ -83,6 +83,8 @@ The review of [changed tests](changed-tests.md) narrowed the excuse for ambiguou
 | f7c83ae4 | 3,031,000,000 | 58,000 | 3,031,009,164, 3,031,018,511 |
 | c925c15b | 3,032,000,000 | 55,000 | None |
 | a15057ca | 3,033,000,000 | 216,000 | 3,033,205,476 |
+| The fixes of returns, except that of a part after the next trip | 3,034,000,000 | 40,000 | None |
+| 1b880400 | 3,035,000,000 | 40,000 | None |
 
 | Seed | How it showed | State |
 | --- | --- | --- |
