@@ -1,6 +1,6 @@
 """Escrow: history damage on one hub, which its peers repair, flags no row and stops no share.
 
-Each round kills hubs to cause elections, and flips a bit in the history of the owner hub-0.
+Each round kills hubs to cause elections, flips a bit in the history of the owner hub-0, and may kill it during its repair.
 With --device, the tablet is damaged instead. With --control, no bit is flipped.
 """
 
@@ -53,10 +53,14 @@ def check_damage(root):
         for node in generator.sample(hubs[1:], generator.randint(0, 2)):
             node.stop_process(signal.SIGKILL).start_process()
         log_offset = victim.log_path.stat().st_size
+        for _ in range(kill_count := generator.choice([0, 0, 1, 3])):
+            victim.spawn_process()
+            time.sleep(generator.random() * 0.6)
+            victim.reboot_machine(signal.SIGKILL)
         victim.start_process().wait_until_ready()
         wait_for_automatic_writes(*hubs, device)
         lines = [line[-200:] for line in victim.log_path.read_text()[log_offset:].splitlines() if "checkpoint" in line]
-        print(stop_node.__name__, stop_signal, is_damaged, lines[:1], flush=True)
+        print(stop_node.__name__, stop_signal, kill_count, is_damaged, lines[:1], flush=True)
         if not poll_until(lambda: victim.write_operations([build_movement("issue", 1)])[0] == 200, 8):
             print(
                 victim.list_items("/v1/stock?view=latest"), victim.describe_status(), victim.read_log_end(25), sep="\n"

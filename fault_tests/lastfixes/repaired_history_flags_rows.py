@@ -1,7 +1,7 @@
 """Escrow: history damage that the peers repair completely flags no row.
 
 One flipped bit takes the last checkpoints of the owner hub-0, which has no unconfirmed write. Its process starts twice
-before it reaches a peer. With --control, it starts once.
+before it reaches a peer. With --reboot, its machine reboots between those starts. With --control, it starts once.
 """
 
 import sys
@@ -30,7 +30,8 @@ def check_damage(root):
         node.stop_process()
     flip_bit(history_path, find_checkpoint_offset(history_path, start_offset))
     if not IS_CONTROL:
-        hub.start_process().stop_process()
+        hub.start_process()
+        hub.reboot_machine() if "--reboot" in sys.argv else hub.stop_process()
     for node in hubs:
         node.start_process()
     wait_for_automatic_writes(hub.wait_until_ready(), *other_hubs)

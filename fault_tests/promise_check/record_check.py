@@ -642,12 +642,20 @@ class Checker:
         return not first_attempt["is_issued"] and labels.FORGOTTEN_KEY
 
     def has_flagged_rows(self, entry):
-        """Whether each row of `entry` finally needs a recount, or has a later count."""
+        """Whether each row of `entry` finally needs a recount, or has a later count that is applied or corrected."""
+        corrected_ids = {
+            shorten_id(inner["id"])
+            for later in self.history
+            if later["kind"] == "operation" and later["reason"] is None
+            for inner in later["operation"].get("operations", [later["operation"]])
+            if inner["type"] == "conflict.correct"
+        }
         rows = {(row["site"], row["item"]) for row in self.lists["stock"] if row.get("needs_recount")}
         rows.update(
             (inner["site"], inner["item"])
             for later in self.history
             if later["position"] > entry["position"] and later["kind"] == "operation"
+            if later["reason"] is None or later["short_id"] in corrected_ids
             for inner in later["operation"].get("operations", [later["operation"]])
             if inner["type"] == "stock.count"
         )

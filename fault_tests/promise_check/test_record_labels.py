@@ -91,6 +91,22 @@ class LabelTest(unittest.TestCase):
         self.assertFalse(is_skipped(issue_heads=[[SECOND_LOG, 1]]))
         self.assertFalse(is_skipped(reason="not_found"))
 
+    def test_rejected_count_replaces_the_flag_of_a_late_retry_only_if_it_is_corrected(self):
+        def has_flagged_rows(reason, decisions=()):
+            row = {"site": "camp", "item": "rice"}
+            history = [
+                create_entry(FIRST_LOG, 0, {"type": "stock.issue"} | row),
+                create_entry(FIRST_LOG, 1, {"type": "stock.count"} | row, reason),
+                *(create_entry(FIRST_LOG, 2, {"type": kind, "id": f"{FIRST_LOG}:1"}) for kind in decisions),
+            ]
+            checker = create_checker(history=history)
+            return checker.has_flagged_rows(checker.history[0])
+
+        self.assertTrue(has_flagged_rows(None))
+        self.assertTrue(has_flagged_rows("writer_revoked", ["conflict.correct"]))
+        self.assertFalse(has_flagged_rows("writer_revoked", ["conflict.resolve"]))
+        self.assertFalse(has_flagged_rows("writer_revoked"))
+
     def test_outdated_decision_explains_only_a_balance_that_differs_by_its_quantity(self):
         fields = {"id": f"{SECOND_LOG}:0", "observed_operations": [{"quantity": 17}], "observed_target_period": 0}
         checker = create_checker(history=[create_entry(FIRST_LOG, 0, {"type": "entry.amend", "quantity": 7} | fields)])

@@ -146,3 +146,53 @@ Another model then repaired four of these rows. `test_record_labels.py` and the 
 | `LOST_CHECKPOINT_TEXT` | It has the condition of the 404. |
 
 The earlier row about `restores.test.js` has been repaired since b114b96e.
+
+## Since dbf69b5f
+
+A model that had written none of these changes reviewed them, up to commit 1b880400. That includes tests that were added and then changed.
+Of 27 groups, 8 were weaker at least in part, 14 are as strict and 5 are stricter. The reviewer repaired 5 of the 8, and nobody has reviewed those repairs.
+
+It ran the goods model, the ledger tests of counts, losses and short receipts, `test_record_labels.py` and `run_record.py --short`.
+It also ran the scripts that the table marks with "Ran", once each and with their controls, most of them on a developer's build of about that commit. All passed. It only read the rest, including the simulator, `kumo check`, the console and the cluster tests.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| Simulator `seeds.rs` | The expected failure of [sweep4](sweep4.md) is deleted, since its seed no longer reaches the case. | WEAKER: the bug is open and in the README, but has no test. It needs a scripted scenario. |
+| `kumo-clock`: the drift test | The clock must be unconfirmed after 8 days instead of 6, and starts 29 s wrong. | WEAKER than its first version: it follows the limit of [returns1](returns1.md). That limit permits the wrong stock of [lastfixes4](lastfixes4.md), an open case that the README lists. |
+| Promise check: `hub_busy` | A group correction may get it, except on a permanent hub. | WEAKER in part: it is a cost of [scale2](scale2.md), and `api.md` has the code. As for cards, the excuse needs neither pruned history nor a fault of a hub. |
+| Goods model: `may_be_taken_for` | An acceptance may be wrong if it has exactly the goods of another trip that was on the road. | WEAKER in part, narrowed: the README lists the limit, and promises a flag. A negative transit line also sufficed. This case now needs the flag. |
+| Promise check: `has_flagged_rows` | It covers every site, and accepts a later count instead of the flag. | WEAKER in part, repaired: a rejected count sufficed. It must now be applied or corrected, with a planted fault. |
+| `random_damage_around_elections.py` | It no longer killed the node during its repair. | WEAKER, repaired: the kills are back. Ran. |
+| `repaired_history_flags_rows.py` | It waits 15 s for a flag, but no run had a reboot between the starts. | WEAKER in part, repaired: `--reboot` is a listed case. Ran. |
+| `cases.toml` | `trips/random_amendments` was listed and then removed, with no reason. Other cases are new or became fixed. | WEAKER, repaired: it is listed again. Ran. |
+| Promise check: `PENDING_GRANT` | A write may get `catching_up` just before the view shows a regained writer role. | AS STRICT: the checker was wrong. Such a view could only refuse the write otherwise, and `kumo check` already had the excuse. It needs an earlier request, and the grant in the first read after 3 s. `api.md` gained its sentence with the label. |
+| Promise check: `duplicate` from a revoked key | G24 and the model accept it. | AS STRICT: the model requires rules 6 and an earlier attempt. The entry is still rejected. |
+| Promise check: `has_accepted_write`, `is_reusable` | A write of the stopped process ends no catch-up, and the recorder reuses no closed connection. | AS STRICT: both were false alarms, and have planted faults. |
+| Simulator `checker/staged.rs` | An own write may be staged behind a retired log that its node has yet to look up. | AS STRICT: the checker was wrong. The node must have lost data, and the model's chain must have the dependency. The excuse ends with the lookup. |
+| Simulator `get_status` | It returns `None` after a panic. | AS STRICT: only for a failed read of a crashed disk, as in `handle_event`. |
+| `counts.rs` | An unprotected row is flagged again after its recount, and two helpers count as a node that has lost nothing. | AS STRICT: the old test required the bug. Protected claims keep their exact states, and a new test has the wiped node's own count. A narrower expected failure remains. |
+| `slow_link.rs`, `bootstrap.rs` | The setup waits for the hub's snapshot length, and a message is longer. | AS STRICT: the old length could exceed every snapshot. The base snapshot and the byte limits are still required. |
+| `trusted_hubs_confirm_no_own_write.py` | The operator also waives a log that the status names. | AS STRICT: its promise was to confirm or to name a remedy, and the limits are unchanged. Ran: the default case used no waiver, and `--lost-dependency` used one. |
+| `merge_refuses_replaced_hub.py` | It demotes the old hub if the error advises that. | AS STRICT: it still requires 70 units and an applied issue. Ran. |
+| `retry_of_old_reversal_is_refused.py` | It repeats the retry for 40 s. | AS STRICT: it accepts the same answers, including a lasting `possibly_saved`. |
+| Console `tapTwice`, `input.test.js` | Timers of over 150 ms wait for the second tap. | AS STRICT: the taps were 150 ms apart before, and no assertion changed. |
+| `lost_disks.rs` | The running node is paused during its backup. | AS STRICT: the backup is still of a node that did not shut down. |
+| `policies.rs`, `stock.rs`, `formats_3.rs` | They expect one more table, or a longer message. | AS STRICT: each is still an equality. |
+| Other scripts, `kumo_check.py`, fixtures and helpers | They have new options, fields and setups. The wrapper parses the report's first line. | AS STRICT: the final checks are kept. |
+| Promise check: `LATE_RETRY`, kept ranges, `COUNTED_CLAIM`, `explain_balance` | The excuses are narrower, and `REVOKED_DUPLICATE` is deleted. | STRICTER |
+| `kumo check`: `LOST_CHECKPOINT_TEXT` | It has the condition of the 404. | STRICTER |
+| Simulator: `ignore_importing_devices` | It acts only after a truncated or refused import, and also for a non-member or a hub that is no confirmer. | STRICTER: false advice after a whole bundle stalls a run again. |
+| Expected failures of the ledger, the goods model and the console | They must pass. Seed 3,033,205,476 is a new one, which the README lists. | STRICTER |
+| `check_upgrade.py`, `.ci/run` | They check a spent share, the old conflicts and the labels. | STRICTER |
+
+All seven weaker rows of the previous review are repaired:
+
+| Row | State |
+| --- | --- |
+| `explain_repetition` | It has the label `LATE_RETRY`, an expected failure, and a flag or a count at every site. The bug is open in one order. |
+| A waiver's kept ranges | The interval ends at the confirmed placeholder. |
+| `COUNTED_CLAIM` after a reversal | The reversal must be applied, and its target must have missed the count. |
+| `explain_difference` | It excuses only a balance, by the decision's quantity. |
+| `REVOKED_DUPLICATE` | It is deleted. Entries before the raise to rules 6 get `EARLIER_RULES`. |
+| `LOST_CHECKPOINT_TEXT` | It has the condition of the 404. |
+| `ignore_importing_devices` | It needs a failed import. |

@@ -102,7 +102,7 @@ impl World {
     }
 
     /// Whether a `handoff.accept` of `key` may belong to another trip of its name and route, and its row has had a
-    /// flag for that since, or its line is still negative.
+    /// flag for that since, or its line is still negative. One that only has the goods of another trip needs the flag.
     fn has_flagged_acceptance(&self, name: Option<&str>, (site, item): RowKey) -> bool {
         let has_line = |truck: &&Truck| {
             name.is_none_or(|name| name == truck.name)
@@ -111,21 +111,20 @@ impl World {
         };
         let trucks = self.trucks.iter().filter(has_line);
         let mut acceptances = trucks.clone().filter_map(|truck| {
-            let is_other_trip = |other: &Truck| {
+            let mut other_trips = trucks.clone().filter(|other| {
                 (&other.name, other.from) == (&truck.name, truck.from)
                     && other.dispatch != truck.dispatch
-                    && (truck.is_received_early
-                        || self.are_open_at_once(truck, other)
-                        || truck.may_be_taken_for(other))
-            };
+            });
+            let is_ambiguous = (other_trips.clone())
+                .any(|other| truck.is_received_early || self.are_open_at_once(truck, other));
             let record = &self.records[truck.delivery?.1];
             (record.operation.to_string().contains("handoff.accept")
-                && trucks.clone().any(is_other_trip))
-            .then(|| (truck, record.attempts[0]))
+                && (is_ambiguous || other_trips.any(|other| truck.may_be_taken_for(other))))
+            .then(|| (truck, record.attempts[0], is_ambiguous))
         });
         let causes = RecountCauses::STRAY_RECEIPT | RecountCauses::REPEATED_RECEIPT;
-        acceptances.any(|(truck, id)| {
-            self.read_transit_line([&truck.name, truck.from, site, item]) < 0
+        acceptances.any(|(truck, id, is_ambiguous)| {
+            (is_ambiguous && self.read_transit_line([&truck.name, truck.from, site, item]) < 0)
                 || (self.fleet.iter_views_with_entry(id))
                     .any(|view| read_row(view, site, item).causes.intersects(causes))
         })
