@@ -15,7 +15,7 @@ use crate::{
     RequestError,
     context::{Context, records::RecordKind, storage::ChainStorage},
     local_log::readiness::Readiness,
-    replication::bundle::import::may_import_backup,
+    replication::bundle::import::{may_import_backup, store_required_count},
     rpc::{Call, Destination, Method, RpcRequest, send_request},
 };
 
@@ -57,13 +57,17 @@ impl ImportNotices {
     }
 
     pub fn advance(&mut self, context: &mut Context, readiness: &mut Readiness) {
+        let may_have_backup = may_import_backup(&context.storage, &context.env.key());
+        if !may_have_backup && context.peers.local_status().quorum_distance.is_some() {
+            // The hubs confirm, so a later restore must not wait for this import.
+            store_required_count(context, None);
+        }
         let Context {
             storage,
             peers,
             env,
         } = context;
         let has_lost_data = RecordKind::DataLoss.is_present(storage);
-        let may_have_backup = may_import_backup(storage, &env.key());
         if !may_have_backup {
             readiness.discard_unknown_count();
         }

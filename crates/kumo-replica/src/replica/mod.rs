@@ -173,7 +173,7 @@ impl Replica {
         {
             replica.readiness.resume_import(count);
         }
-        resume_unfinished_import(&replica.context, &mut replica.readiness);
+        resume_unfinished_import(&replica.context.storage, &mut replica.readiness);
         match config.genesis {
             Some(genesis) => replica
                 .context

@@ -119,8 +119,10 @@ pub(crate) fn may_import_backup(storage: &ChainStorage, key: &PublicKey) -> bool
 
 /// Records the unfinished import of a backup, so that a crash lets no hub confirm over the rest.
 pub(crate) fn store_required_count(Context { storage, env, .. }: &mut Context, count: Option<u64>) {
-    let count = count.filter(|_| may_import_backup(storage, &env.key()));
-    if RecordKind::UnfinishedImport.read(storage, &[]) == count {
+    let stored_count = RecordKind::UnfinishedImport.read(storage, &[]);
+    // The imported part may have enrolled this node.
+    let count = count.filter(|_| stored_count.is_some() || may_import_backup(storage, &env.key()));
+    if stored_count == count {
         return;
     }
     let key = RecordKind::UnfinishedImport.build_key(&[]);
@@ -134,13 +136,8 @@ pub(crate) fn store_required_count(Context { storage, env, .. }: &mut Context, c
 }
 
 /// Continues to wait for the rest of an import that a crash has interrupted.
-pub(crate) fn resume_unfinished_import(
-    Context { storage, env, .. }: &Context,
-    readiness: &mut Readiness,
-) {
-    if let Some(count) = RecordKind::UnfinishedImport.read(storage, &[])
-        && may_import_backup(storage, &env.key())
-    {
+pub(crate) fn resume_unfinished_import(storage: &ChainStorage, readiness: &mut Readiness) {
+    if let Some(count) = RecordKind::UnfinishedImport.read(storage, &[]) {
         readiness.record_imported_checkpoints(count);
     }
 }
