@@ -20,7 +20,7 @@ use crate::{names, tag};
 
 /// The oldest version that this crate implements, and the first with periods. Those before it are the **earlier rules**.
 pub const FIRST_PERIOD_RULES_VERSION: u32 = 5;
-/// The version that follows release 0.3.0's. It has the same rows and periods, so its raise converts nothing.
+/// The version of release 0.4.0, whose outcomes never change. Its raise from version 5 converts no row.
 pub const RULES_VERSION_6: u32 = 6;
 /// The newest version that this crate implements.
 pub const RULES_VERSION: u32 = RULES_VERSION_6;

@@ -59,21 +59,26 @@ fn assert_contains(actual: &Value, expected: &Value, route: &str) {
 /// Asserts that `node` has the digest, the lists and the stock card that the node `name` had.
 #[track_caller]
 fn assert_view(node: &TestNode, name: &str) {
-    let responses = EXPECTED[name].as_object().unwrap();
     // Without a quorum, the hub appends anchors.
     let view = if name == "hub" { "confirmed" } else { "latest" };
+    assert_responses(node, &EXPECTED[name], view);
+}
+
+/// Asserts that `view` of `node` has the `responses`, which are an object by route.
+#[track_caller]
+pub fn assert_responses(node: &TestNode, responses: &Value, view: &str) {
     wait_until("the view has its former length", || {
         let digest = node.get(&format!("/v1/digest?view={view}")).body;
         digest["length"] == responses["digest?"]["length"]
     });
-    for (route, expected) in responses {
+    for (route, expected) in responses.as_object().unwrap() {
         let body = node.get(&format!("/v1/{route}&view={view}")).expect_ok();
         assert_contains(body.get("items").unwrap_or(&body), expected, route);
     }
 }
 
 /// Returns the id and the outcome of each confirmed entry.
-fn list_outcomes(hub: &TestNode) -> Vec<String> {
+pub fn list_outcomes(hub: &TestNode) -> Vec<String> {
     let (mut outcomes, mut items) = (Vec::new(), json!([null]));
     while items != json!([]) {
         items = hub.get_items(&format!(

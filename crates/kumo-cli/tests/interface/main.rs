@@ -21,6 +21,8 @@ mod forks;
 mod formats;
 mod formats_2;
 mod formats_3;
+mod formats_4;
+mod formats_4_rules;
 mod interruptions;
 mod invitations;
 mod known_losses;

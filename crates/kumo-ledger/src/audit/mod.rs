@@ -17,6 +17,8 @@ mod movements;
 mod own_sites;
 mod page;
 mod pruned_targets;
+#[cfg(test)]
+mod released_queries;
 mod repeats;
 mod report;
 mod scan;

@@ -2,7 +2,7 @@
 //!
 //! A peer's claim of a difference has no proof, so it affects only its own link and the status.
 
-mod pruned_positions;
+pub(crate) mod pruned_positions;
 mod view_comparison;
 
 use std::{collections::BTreeMap, time::Duration};

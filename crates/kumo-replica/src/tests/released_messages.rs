@@ -16,12 +16,19 @@ use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{
     BranchRequest, OperatorRequest, PingRequest, RpcRequest,
-    confirmation::{quorum_requests::QuorumReportRequest, quorum_route::QuorumRouteRequest},
+    confirmation::{
+        import_notices::ImportNotice, quorum_requests::QuorumReportRequest,
+        quorum_route::QuorumRouteRequest,
+    },
+    local_log::peer_log_ends::LogEndsRequest,
     membership::{
         proofs::{AttestationRequest, ProofMessage},
         revocations::{RevocationMessage, RevocationRequest},
     },
-    replication::{divergence::Comparison, history_repair::gap_query::GapMessage},
+    replication::{
+        divergence::{Comparison, pruned_positions::CheckpointRequest},
+        history_repair::gap_query::GapMessage,
+    },
     snapshots::outcomes::OutcomeRequest,
 };
 
@@ -124,4 +131,44 @@ fn each_method_keeps_its_request_and_its_response() {
     check_method::<TagRequest>();
     check_method::<AttestationRequest>();
     check_method::<LogRequest>();
+}
+
+/// Checks the `method` number of `T`, and that it has these bodies. Returns the request's debug text, and the response.
+fn check_bodies<T: RpcRequest + std::fmt::Debug>(
+    method: u16,
+    request: &[&[u8]],
+    response: &[&[u8]],
+) -> (String, T::Response) {
+    assert_eq!(T::METHOD.0, method);
+    let request: T = decode_exactly("request", &request.concat());
+    let response = decode_exactly("response", &response.concat());
+    (format!("{request:?}"), response)
+}
+
+#[test]
+fn each_message_of_release_0_4_0_keeps_its_bodies() {
+    let (header, head) = (
+        [&[1; 32][..], &[2; 16]].concat(),
+        [&[3; 16][..], &[4]].concat(),
+    );
+    let response: [&[u8]; 6] = [&[1], &header, &head, &[5; 32], &[0x86; 64], &[9; 8]];
+    let (_, ends) = check_bodies::<LogEndsRequest>(28, &[&[1], &[7; 32]], &response);
+    let [(header, end)] = ends[..] else {
+        panic!("expected one end in {ends:?}");
+    };
+    assert_eq!((header.writer.0, header.nonce), ([1; 32], [2; 16]));
+    assert_eq!(
+        (end.head.log.0, end.head.length, end.hash.0),
+        ([3; 16], 4, [5; 32])
+    );
+    assert_eq!(end.signature.term, Some(kumo_log::TermId([9; 8])));
+
+    let (notice, ()) = check_bodies::<ImportNotice>(29, &[&[1]], &[]);
+    assert_eq!(notice, "ImportNotice(true)");
+    assert_eq!(ImportNotice::TOPIC, Topic(9));
+
+    let (request, is_shared) =
+        check_bodies::<CheckpointRequest>(37, &[&[0xac, 2], &[8; 32]], &[&[1, 0]]);
+    assert!(request.contains("index: 300,"), "{request}");
+    assert_eq!(is_shared, Some(false));
 }
