@@ -1,7 +1,7 @@
 """After a wipe, a row equals its shelf or is flagged, wherever the raise is.
 
 The argument orders the steps after the lost issue: c (a count), r (the raise), w (the wiped tablet returns),
-and p (a period).
+and p (a period). With --control, no period passes.
 """
 
 import sys
@@ -24,7 +24,7 @@ def run_test(fleet):
     tablet.stop_process(signal.SIGKILL)
     shutil.rmtree(tablet.directory / "data")
     nodes, seconds = [hub], 0
-    for step in sys.argv[1]:
+    for step in sys.argv[1].replace("p", "") if IS_CONTROL else sys.argv[1]:
         if step == "c":
             advance_clocks(nodes, 3600)
             seconds += 3600
