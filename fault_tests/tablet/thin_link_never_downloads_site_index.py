@@ -26,7 +26,9 @@ def run_test(cluster):
     tablet.start_process()
     if not poll_until(lambda: list(tablet.directory.glob("data/site-index/*/download")), 60):
         raise RuntimeError("the tablet has not fast-forwarded")
-    has_page = poll_until(lambda: list(tablet.directory.glob("data/site-index/*/download/1.v1")), 400)
+    # The last page is moved into the index at once.
+    patterns = ["data/site-index/*/download/1.v1", "data/site-index/*/posting-index/000000000000-*"]
+    has_page = poll_until(lambda: any(list(tablet.directory.glob(pattern)) for pattern in patterns), 400)
     return [] if has_page else [f"the tablet has stored no page after {link.byte_count} bytes"]
 
 
