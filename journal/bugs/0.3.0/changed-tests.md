@@ -196,3 +196,22 @@ All seven weaker rows of the previous review are repaired:
 | `REVOKED_DUPLICATE` | It is deleted. Entries before the raise to rules 6 get `EARLIER_RULES`. |
 | `LOST_CHECKPOINT_TEXT` | It has the condition of the 404. |
 | `ignore_importing_devices` | It needs a failed import. |
+
+## Since 1b880400
+
+A model that wrote none of these changes reviewed them, up to commit bcf0279b. It only read them, and built and ran nothing.
+That includes the previous reviewer's repairs (e8b357f1). Of 11 rows, 1 is weaker, 4 are as strict and 6 are stricter.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `budgets.rs` | The snapshot's limit is 13 MB instead of 12. | WEAKER: it is the cost of the fix of [clerks7](clerks7.md), which the changelog and `performance.md` record. The recorded maximum is 12.8 MB, and the other limits are unchanged. No test has the goal of 12 MB now. |
+| `thin_link_never_downloads_site_index.py` | It also accepts an installed index. | AS STRICT: the test was wrong, since installing deletes the page. The script deletes the index after the join, and the tablet lacks the start of history, so only a complete download creates that file. The rate and the 400 s are unchanged. |
+| `check_retry_around_raise.py` | `--control` omits the periods, and `ccrppw` is an open case. | AS STRICT: a run without that flag keeps its steps and its check. The README lists the bug. `cases.toml` has no other order of steps. |
+| `kumo_check.py` (23a88f2c) | It parses the first line of the output. | AS STRICT: it still requires a partition, and returns the checker's exit code. |
+| `formats_3.rs`, `released_messages.rs` | A helper is extracted, and a test is new. | AS STRICT: no existing assertion changed. |
+| Goods model: `has_flagged_acceptance` | An acceptance that only has another trip's goods needs the flag. | STRICTER: the excuse is a subset of the old one. |
+| Promise check: `has_flagged_rows` | A later count must be applied or corrected. | STRICTER: the excuse is a subset of the old one, and has planted faults. |
+| `random_damage_around_elections.py` | It kills the node during its repair again. | STRICTER: it is the loop of ad3d473a. `cases.toml` does not list the script, so it runs only by hand. |
+| `repaired_history_flags_rows.py` | It has `--reboot`. | STRICTER: both cases are listed, and the default run is unchanged. |
+| `cases.toml` (e8b357f1) | `trips/random_amendments` is listed again. | STRICTER |
+| `cases.toml` (5adaf211) | Two cases of `imports` became fixed. | STRICTER: their scripts are unchanged, and no case is gone. |
