@@ -85,6 +85,7 @@ The review of [changed tests](changed-tests.md) narrowed the excuse for ambiguou
 | a15057ca | 3,033,000,000 | 216,000 | 3,033,205,476 |
 | The fixes of returns, except that of a part after the next trip | 3,034,000,000 | 40,000 | None |
 | 1b880400 | 3,035,000,000 | 40,000 | None |
+| 0f1ca6ab, the released rules | 3,040,000,000 | 200,000 | 3,040,109,233 |
 
 | Seed | How it showed | State |
 | --- | --- | --- |
@@ -94,6 +95,7 @@ The review of [changed tests](changed-tests.md) narrowed the excuse for ambiguou
 | 3,031,009,164 | A replay of one site took the row of a much later correction for that of the first. | Fixed: it reports the gap. |
 | 3,031,018,511 | A first attempt from before the raise counted twice with no flag. | Fixed in 3b7dc7c3. No release has it. |
 | 3,033,205,476 | An early acceptance ended another trip, and its own dispatch merged two periods later with no flag. | Open, with an expected-failure test. The view has forgotten the acceptance, so each outdated dispatch with a reusable name would need a flag. |
+| 3,040,109,233 | Three trips had one name, and two receipts merged before their dispatches. Transit had 0 for 1 unit on the road. | Open, and not traced. By reading, it is the listed issue of trips that are open at once. The model has no excuse for it, and no test pins it. |
 
 c925c15b also passed 5,000 histories of variances and 2,000 of escrow. The rules changed again after a15057ca, for [returns2](returns2.md) to [returns4](returns4.md),
 [recoveries4](recoveries4.md) and [trips9](trips9.md).
