@@ -1658,9 +1658,10 @@ def read_final_state(recorder, result):
     cluster = recorder.cluster
     asyncio.run(audit_final_state(recorder))
     length = cluster.hubs[0].get_json("/v1/digest")["confirmed_length"]
-    hash_lists = lambda node: hash_node(node, length, cluster.root if node is cluster.hubs[0] else None)
-    with concurrent.futures.ThreadPoolExecutor(3) as pool:
-        for node, hashes in zip(cluster.nodes, pool.map(hash_lists, cluster.nodes)):
+    output_directories = [cluster.root if node is cluster.hubs[0] else None for node in cluster.nodes]
+    with concurrent.futures.ProcessPoolExecutor(max(3, len(cluster.nodes) // 8)) as pool:
+        all_hashes = pool.map(hash_node, cluster.nodes, [length] * len(cluster.nodes), output_directories)
+        for node, hashes in zip(cluster.nodes, all_hashes):
             result["nodes"][node.name] |= hashes
 
 

@@ -133,6 +133,9 @@ def run_self_test(directory):
             and id(record) not in used_ids
             and predicate(record)
         ]
+        if not candidates:
+            print(f"the record is too small: no `{kind}` record can break `{description}`", file=sys.stderr)
+            sys.exit(2)
         used_ids.add(id(candidates[len(candidates) // 2]))
         expected.append(description)
         return candidates[len(candidates) // 2]
