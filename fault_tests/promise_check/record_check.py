@@ -59,6 +59,21 @@ def remove_recorded_fields(operation):
     }
 
 
+def get_requested_operation(operation):
+    """A node saves the `conflict.correct` of one part of a delivery in a batch, after amendments of what the parts expected."""
+    *amendments, correction = operation.get("operations") or [operation]
+    is_expanded = (
+        amendments
+        and correction["type"] == "conflict.correct"
+        and get_client_note(correction)
+        and all(
+            inner["type"] == "entry.amend" and "expected" in inner and not {"quantity", "note"} & inner.keys()
+            for inner in amendments
+        )
+    )
+    return correction if is_expanded else operation
+
+
 def remove_reason_messages(rows):
     """Releases word one recount reason differently, so only its code is comparable during an upgrade."""
     for row in rows:
@@ -103,6 +118,8 @@ class Checker:
                 for node in record["nodes"]:
                     self.node_faults[node].append(record)
         for entry in self.history:
+            if entry["kind"] == "operation" and (note := get_requested_operation(entry["operation"]).get("note")):
+                entry["operation"].setdefault("note", note)
             entry["short_id"], entry["writer"] = (
                 shorten_id(entry["id"]),
                 self.final["keys"].get(entry["writer"], entry["writer"]),
@@ -791,7 +808,8 @@ class Checker:
                 lambda: self.has_lost_own_writes(node, start) and labels.DESTROYED_WRITE,
             )
             for entry in entries:
-                checksum = zlib.crc32(encode_canonical(remove_recorded_fields(entry["operation"])).encode())
+                operation = remove_recorded_fields(get_requested_operation(entry["operation"]))
+                checksum = zlib.crc32(encode_canonical(operation).encode())
                 self.check(
                     "G2 L27",
                     "an entry has the operation and writer of its request",

@@ -7,7 +7,7 @@ import types
 import unittest
 
 import record_labels as labels
-from record_check import Checker
+from record_check import Checker, get_requested_operation
 from record_escrow_check import EscrowChecker
 from record_load import Connection
 from record_stock_check import StockChecker
@@ -117,6 +117,22 @@ class LabelTest(unittest.TestCase):
         self.assertFalse(StockChecker(checker).explain_difference(steps))
         checker.raise_length = 0
         self.assertFalse(StockChecker(checker).explain_balance(steps, -10))
+
+
+class RequestedOperationTest(unittest.TestCase):
+    def test_only_amendments_of_expected_may_precede_a_requested_correction(self):
+        correction = {"type": "conflict.correct", "id": FIRST_LOG + ":0", "note": "key/0"}
+        amendment = {"type": "entry.amend", "id": SECOND_LOG + ":0", "expected": 3}
+        self.assertIs(get_requested_operation({"type": "batch", "operations": [amendment, correction]}), correction)
+        for operations in (
+            [correction],
+            [correction, correction],
+            [amendment | {"quantity": 3}, correction],
+            [{"type": "stock.receive", "expected": 3}, correction],
+            [amendment, correction | {"type": "conflict.resolve"}],
+        ):
+            batch = {"type": "batch", "operations": operations}
+            self.assertIs(get_requested_operation(batch), batch)
 
 
 class ConnectionTest(unittest.IsolatedAsyncioTestCase):
