@@ -64,3 +64,27 @@ Three wrong guesses were about the generator:
 
 With those corrections, six fixtures that were generated at once all passed. An earlier one passed 12 times on two cores, and another with the wall clock 400 days back and 800 days ahead.
 One generation took 254 s instead of about 60, at a load of 300 and with its files on the shared disk. The cause was not examined.
+
+## The released product
+
+The product is that of 5adaf211; later commits change only tests, fixtures and documents. The fixtures were regenerated on it. Each check ran once on a release build without link-time optimization,
+unless it builds its own.
+
+| Check | Result |
+| --- | --- |
+| Upgrades from 2dee6307, 76cf9550, 0dcaae3 and 25c4fd6 | 143,811, 143,099, 143,284 and 143,558 saved writes, each confirmed once. The mixed cluster passed. |
+| Installation from a package and from a Git URL | Both passed. |
+| The 195 reproductions of 0.3.0's bugs | K33, K64 and K77 show, and none with `--control`. One has an obsolete setup; its adapted copy is an extended case. |
+| Goods model | 1 of 200,000 fresh histories [failed](bugs/0.3.0/goods-model.md), in transit under a reused name. |
+| Escrow model | None of 100,000 fresh histories failed. A first attempt in one process was stopped after 1,000 s, with no result. |
+| Simulator | None of 2,000 fresh seeds failed. The goal of 100,000 is not met. |
+| [A record of 15 hubs and 108 devices](promise-check-0.4.0.md) | It fails one timing check. |
+| [The truck merge](bugs/0.3.0/cost.md) | 27.00 s against 26.73 s |
+
+Two larger suites ran on 1b8235ea, shortly before the freeze:
+
+- **The 167 reproductions of earlier releases' bugs.** Two had come back during the fixes, and are fixed again: `correction_closes_later_handoff` and `retried_bundle_blocks_confirmation`.
+  Nothing in the repository had covered them, so that suite should have run sooner. K16 shows. The three cases of `run_limit_abort` miss their setup's time limit, as for 0.3.0.
+- **The 433 default and extended cases.** Two failed: [a retried count](bugs/0.3.0/retried-count.md), which is open, and [a wrong script](bugs/0.3.0/site-index-timeout.md).
+
+No tester has tried the fixes of imports1 and imports2, or the last flags for returns.

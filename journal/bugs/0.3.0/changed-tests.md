@@ -215,3 +215,6 @@ That includes the previous reviewer's repairs (e8b357f1). Of 11 rows, 1 is weake
 | `repaired_history_flags_rows.py` | It has `--reboot`. | STRICTER: both cases are listed, and the default run is unchanged. |
 | `cases.toml` (e8b357f1) | `trips/random_amendments` is listed again. | STRICTER |
 | `cases.toml` (5adaf211) | Two cases of `imports` became fixed. | STRICTER: their scripts are unchanged, and no case is gone. |
+
+A model that did not write them read the last changes of the promise check. They are AS STRICT: a correction in a batch must still match its request's checksum, and
+only amendments of `expected` may precede it. The final reads only use processes instead of threads, and the self-test still fails on a record that is too small.
