@@ -148,6 +148,14 @@ impl FailedRequest<'_> {
                 self.index.attempts[key][0].interval.start < start
                     && (is_unresponsive || self.may_refuse_reads())
             }
+            // So does the retry of another body that the node has saved under a lost key.
+            (MismatchedRetry { key }, _, "catching_up")
+                if failure.message.contains(WITHHELD_RECEIPT_TEXT)
+                    && self.may_have_saved_other_body(*key)
+                    && self.may_refuse_reads() =>
+            {
+                true
+            }
             // A node that lost its disk may have no view until it reaches a peer, and the view of a readmitted
             // writer may lack its role.
             (Write { .. } | MismatchedRetry { .. }, _, "catching_up") => {
@@ -207,6 +215,17 @@ impl FailedRequest<'_> {
     fn has_fault_since(&self, start: f64, is_relevant: fn(FaultKind) -> bool) -> bool {
         let end = self.event.interval.end;
         (self.index).has_fault(self.event.node, is_relevant, Interval { start, end })
+    }
+
+    /// Whether another request may have saved the mismatched body under `key`.
+    fn may_have_saved_other_body(&self, key: u64) -> bool {
+        self.index.events_by_node[self.event.node].iter().any(|other| {
+            !std::ptr::eq(*other, self.event)
+                && other.interval.start < self.event.interval.end
+                && matches!(other.request, Request::MismatchedRetry { key: used } if used == key)
+                && !other.response.as_ref().is_err_and(Failure::is_refusal)
+                && retries::may_have_replaced_key(self.index, key, other)
+        })
     }
 
     /// Whether the node has answered no read since its last disk loss, and may still be catching up.

@@ -150,6 +150,30 @@ fn retry_is_a_mismatch_only_after_another_body_has_taken_its_lost_key() {
 }
 
 #[test]
+fn receipt_of_another_body_is_withheld_only_if_an_earlier_request_has_saved_it() {
+    let withhold_receipt = |is_saved: bool| {
+        move |record: &mut Record| {
+            record.add_fault(FaultKind::Wipe, 150.0, 151.0);
+            record.add_success(HUB, Request::Write { key: 0 }, [0, 3], create_entries(&[]));
+            let request = Request::MismatchedRetry { key: 1 };
+            if is_saved {
+                record.add_success(HUB, request.clone(), [0, 3], create_entries(&[]));
+            }
+            record.add_failure(request, Some(503), "catching_up");
+            let event = record.events.last_mut().unwrap();
+            event.response.as_mut().err().unwrap().message =
+                crate::check::recorder::WITHHELD_RECEIPT_TEXT.into();
+            let interval = event.interval;
+            record.add_fault(FaultKind::Partition, 152.0, interval.end);
+        }
+    };
+    for is_saved in [true, false] {
+        let violated = list_violated(withhold_receipt(is_saved));
+        assert_eq!(violated.contains(&Promise::P5), !is_saved);
+    }
+}
+
+#[test]
 fn lost_key_applies_one_write_also_if_the_entries_have_no_request() {
     let original = create_operation(1, 0);
     let mismatched: Value = serde_json::from_str(crate::check::MISMATCHED_OPERATION).unwrap();
