@@ -67,7 +67,7 @@ One generation took 254 s instead of about 60, at a load of 300 and with its fil
 
 ## The released product
 
-The product is that of 5adaf211; later commits change only tests, fixtures and documents. The fixtures were regenerated on it. Each check ran once on a release build without link-time optimization,
+The checks below are of 5adaf211. Since then, the product has one further change, [in the search for repeated writes](bugs/0.3.0/reversed-retry.md), and `kumo check` one. The fixtures were regenerated on it. Each check ran once on a release build without link-time optimization,
 unless it builds its own.
 
 | Check | Result |

@@ -62,4 +62,4 @@ Another 15,600 fresh seeds ran in 13 combinations of modes and all four ranges. 
 | 0673399e | 2,900 | 2000940009178 | The checker's: a damaged node staged its own write, whose dependency was confirmed in a retired log that it had yet to look up. | It accepts exactly that. |
 | | | 1000940008975, `--custom-application --aged` | **Open:** [sweep4](sweep4.md). | None. |
 | 6626a24b | 4,300 | None | | |
-| bcf0279b, the product of release 0.4.0 | 2,000, in seven modes | None | | |
+| bcf0279b | 2,000, in seven modes | None | | |

@@ -127,9 +127,18 @@ fn find_tag(request: Request, index: u64) -> Option<WideTag> {
 
 /// Whether `item` is applied, or is or was a conflict.
 fn is_counted(item: &HistoryItem, reader: &ViewReader) -> Result<bool, ViewError> {
+    // An entry that its writer saw rejected is no conflict, although it has a row of decisions.
+    let may_be_conflict = matches!(
+        item.entry().payload,
+        Payload::Operation {
+            writer_applied: true,
+            ..
+        }
+    );
     Ok(item.outcome.is_applied()
-        || reader.get(&Conflict::encode_key(item.id))?.is_some()
-        || is_decided(item.id, reader)?)
+        || (may_be_conflict
+            && (reader.get(&Conflict::encode_key(item.id))?.is_some()
+                || is_decided(item.id, reader)?)))
 }
 
 fn is_decided(id: EntryId, reader: &ViewReader) -> Result<bool, ViewError> {

@@ -192,3 +192,31 @@ fn known_issue_a_retry_is_not_reversed_after_a_later_amendment() {
     let quantity = &hub.get_quantities("")["north/amended/"];
     assert_eq!(quantity, 12, "the repetition is not reversed");
 }
+
+#[test]
+fn a_retry_stays_applied_if_its_first_attempt_was_rejected_without_a_conflict() {
+    let (mut hub, mut device) = start_pair("6", &[]);
+    let lines = crate::support::format_lines(&[
+        crate::support::build_issue("north", "rice", 5),
+        build_receive("north", "soap", 3),
+    ]);
+    let post_lines = |device: &TestNode| {
+        let request = device.build_request(Method::POST, "/v1/operations?precheck=false");
+        let request = request.header("content-type", "application/x-ndjson");
+        let request = request.header("idempotency-key", "lines");
+        send_request(request.body(lines.clone())).expect_ok()
+    };
+    assert_eq!(post_lines(&device)["items"][0]["outcome"], "rejected");
+    device.write_confirmed(&[build_receive("north", "rice", 20)]);
+    let _relay = wipe_behind_relay(&mut hub, &mut device);
+
+    assert_eq!(post_lines(&device)["items"][0]["outcome"], "applied");
+    assert_eq!(device.get_quantities("")["north/soap/"], 6);
+    hub.start(&[]);
+    hub.wait_until_ready();
+    // The node reverses the lines of a write in their order.
+    wait_until("the second line is reversed", || {
+        device.get_quantities("")["north/soap/"] == 3
+    });
+    assert_eq!(device.get_quantities("")["north/rice/"], 15);
+}
