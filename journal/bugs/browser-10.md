@@ -10,4 +10,4 @@ A model tester found it. The card ended at 0, and the device's stock was 25.
 
 **Cost.** Such a card is unavailable until the hub is upgraded.
 
-The cases with an old program are closed: it [no longer connects](../link-protocol-3.md), which `scripts/check_upgrade.py` checks.
+The cases with an old program are closed: it [no longer connects](../merge/link-protocol-3.md), which `scripts/check_upgrade.py` checks.

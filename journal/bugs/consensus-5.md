@@ -7,5 +7,5 @@
 - **Test.** `stale_changes::an_inviter_that_lacks_a_revocation_enrols_nobody` (simulator).
 - **Cost.** One empty entry, one confirmation and one more round trip per `join`. An inviter that is over 7 s behind refuses.
 - **A delayed enrolment.** One that was saved before the revocation, and reached the hubs after it, applied under rules 1 and 2.
-  The check now belongs to the [protocol version](../protocol-version.md). `a_pending_enrolment_does_not_survive_the_revocation_of_its_invitation`
+  The check now belongs to the [protocol version](../replication/protocol-version.md). `a_pending_enrolment_does_not_survive_the_revocation_of_its_invitation`
   runs under those rules too.

@@ -3,7 +3,7 @@
 - **Found by** a model tester, comparing the documents with those of 0dcaae3, which promised 32 MiB plus twice the size.
 - **Cause:** the fix of [K35](k35.md).
 - **Why that limit cannot return.** Both releases certify checkpoints with any number of valid membership entries. A removal
-  decodes to [27 times its size](../fuzzing.md#a-memory-budget-for-records), so a header of about 1.3 MiB exceeds the limit. The
+  decodes to [27 times its size](../testing/fuzzing.md#a-memory-budget-for-records), so a header of about 1.3 MiB exceeds the limit. The
   header is hashed into the chain and travels in one message. A node that refuses it from hubs too can never fetch that checkpoint.
 - **Rejected at first:** a limit that fits every valid header is about what 20 MiB can decode to anyway, 640 MiB. Exempting only the
   messages with headers bounds nothing, since the sender chooses the message.

@@ -5,7 +5,7 @@
 - **Cause:** the importer listed the forms of a shift that testers had found, and accepted every other form.
 - **First fix:** two more forms, and a rule that a number of six digits is a lot. `north,gloves,7,300001,` and
   `north,5,rice,red` were still misread.
-- **Fix:** [one rule](../ambiguous-csv.md). Unless every row has the header's cell count, a row is refused if joining two
+- **Fix:** [one rule](../interfaces/ambiguous-csv.md). Unless every row has the header's cell count, a row is refused if joining two
   adjacent cells gives another valid row.
   Any other file is refused if the joined cells are a known name, or look like one cell in every row.
 - **Tests:** `a_file_with_two_readings_is_refused`, `a_known_name_is_not_split_at_its_unquoted_comma` and

@@ -15,4 +15,4 @@ raised the rules only to version 4.
 The raise has no record of a delivery of version 1, or of one of version 2 before its site's last 64. As under version 4, the node
 searches its history for them (`LegacyDeliverySearch`) before it saves a `handoff.accept`.
 
-A repetition that this search misses was only listed as an early receipt. It now [flags both sites](../shipment-codes.md).
+A repetition that this search misses was only listed as an early receipt. It now [flags both sites](../ledger/shipment-codes.md).

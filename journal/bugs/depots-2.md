@@ -1,6 +1,6 @@
 # depots-2: a duplicate erases a true loss
 
-A model tester found it on real processes, before [rules version 4](../ledger-rules-4.md) was frozen.
+A model tester found it on real processes, before [rules version 4](../ledger/ledger-rules-4.md) was frozen.
 
 - **Cause.** It moved an acceptance to a handoff that had ended.
 - **Fix.** A duplicate moves nothing, as under version 3.

@@ -1,6 +1,6 @@
 # depots-3: a corrected offer takes another truck's delivery
 
-A model tester found it on real processes, before [rules version 4](../ledger-rules-4.md) was frozen.
+A model tester found it on real processes, before [rules version 4](../ledger/ledger-rules-4.md) was frozen.
 
 - **Cause.** The copy ignored quantities.
 - **Fix.** Only a delivery with the corrected offer's quantity is copied.

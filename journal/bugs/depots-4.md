@@ -1,6 +1,6 @@
 # depots-4: a late offer ends the doubt that its own acceptance caused
 
-A model tester found it on real processes, before [rules version 4](../ledger-rules-4.md) was frozen.
+A model tester found it on real processes, before [rules version 4](../ledger/ledger-rules-4.md) was frozen.
 
 - **Cause.** A rejected acceptance did not count as a missing offer.
 - **Fix.** No doubt ends, as under version 3.

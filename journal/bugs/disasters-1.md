@@ -12,4 +12,4 @@
   unconfirmed in a backup can be on both chains, and then ends the comparison early.
 - **Result:** The tester's script passes. The remaining wait has no fix, since a pack is the least that 0.1.0 sends of its chain.
 
-The cases with an old program are closed: it [no longer connects](../link-protocol-3.md), which `scripts/check_upgrade.py` checks.
+The cases with an old program are closed: it [no longer connects](../merge/link-protocol-3.md), which `scripts/check_upgrade.py` checks.

@@ -7,5 +7,5 @@
 - **Test.** `the_rules_are_raised_only_once_every_admin_has_reported_this_release`.
 - **Cost.** An absent admin must be upgraded, or lose its role, before the raise. Behind a 0.1.0 relay, the command works only for the sole admin that is no hub.
 - **The remaining case.** An old inviter also accepted a revoked token while it caught up, and its entry then had the current count.
-  Such an entry has format 1, to which the hubs now [give no effect](../protocol-version.md):
+  Such an entry has format 1, to which the hubs now [give no effect](../replication/protocol-version.md):
   `the_first_checkpoint_raises_the_protocol_version_and_rejects_entries_of_format_1`.

@@ -12,5 +12,5 @@
 - **Cost:** a conflict without goods has no row, so a complete bundle of such a database needs the acknowledgment too.
 - **Not covered:** if every imported bundle with rows has one that the lost hubs lacked, no remaining data shows that.
 
-The [migration snapshot](../legacy-rows.md#the-migration-snapshot) replaces that fix, and closes the last case: a device's rows count only after
+The [migration snapshot](../ledger/legacy-rows.md#the-migration-snapshot) replaces that fix, and closes the last case: a device's rows count only after
 the operator's acknowledgment (`the_rows_that_a_device_showed_count_only_after_an_acknowledgment`).

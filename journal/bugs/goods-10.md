@@ -1,6 +1,6 @@
 # goods-10: correcting the acceptance of a resolved offer credits twice
 
-A model tester found it on real processes, before [rules version 3](../ledger-rules-3.md) was frozen.
+A model tester found it on real processes, before [rules version 3](../ledger/ledger-rules-3.md) was frozen.
 
 - **Cause.** The end of a discarded offer flagged only its source.
 - **Fix.** It flags the destination too.

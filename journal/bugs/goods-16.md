@@ -1,6 +1,6 @@
 # goods-16: the order of two legacy corrections decides the loss
 
-A model tester's own model of the goods found it, before [rules version 3](../ledger-rules-3.md) was frozen.
+A model tester's own model of the goods found it, before [rules version 3](../ledger/ledger-rules-3.md) was frozen.
 
 - **Cause.** A corrected legacy offer took the waybill's early receipt, so the first correction got it.
 - **Fix.** Legacy offers are matched at their position, or when their record is converted. Both orders now give the same handoffs and no loss.

@@ -1,6 +1,6 @@
 # goods-5: an unchecked issue is shown as guaranteed, and then rejected
 
-A model tester found it on real processes, before [rules version 3](../ledger-rules-3.md) was frozen.
+A model tester found it on real processes, before [rules version 3](../ledger/ledger-rules-3.md) was frozen.
 
 - **Cause.** The receipt and the rules had different conditions.
 - **Fix.** Only an issue that its writer saw covered is guaranteed.

@@ -1,6 +1,6 @@
 # goods-model-seeds: violations of the goods model under version 3
 
-New seeds found them. Those that are not marked open are fixed in [rules version 4](../ledger-rules-4.md).
+New seeds found them. Those that are not marked open are fixed in [rules version 4](../ledger/ledger-rules-4.md).
 
 - **Seed 13,002,701:** a rejected `precheck=false` acceptance left the source too high and unflagged. The waybill's row lacked a cancellation of version 2.
   It now has it, and a source that was not counted since the raise is flagged too, which covers version 1.

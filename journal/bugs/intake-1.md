@@ -10,4 +10,4 @@
 - **Test:** `a_relay_that_cannot_supply_its_checkpoints_passes_on_a_write_that_precedes_them`.
 - **Cost:** Refused entries were requested repeatedly, which caused [camps-1](camps-1.md).
 
-[Terms](../terms.md) have since replaced the refusal of such entries.
+[Terms](../replication/terms.md) have since replaced the refusal of such entries.

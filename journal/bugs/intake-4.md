@@ -10,6 +10,6 @@
 - **Cost:** A hub reads up to 16,384 headers when it stores the record, which has two other log ends instead of three.
 - **What remained:** A hub that followed a pruned device has no checkpoint at the split, so it stored no record. Recording
   the abandoned checkpoint's hash instead caused [breaker-2](breaker-2.md).
-- **Final fix:** The record has the [term](../terms.md) at the split instead of log ends, which needs no header.
+- **Final fix:** The record has the [term](../replication/terms.md) at the split instead of log ends, which needs no header.
   `a_hub_that_followed_a_pruned_device_refuses_the_abandoned_chain_after_a_wipe` was an expected failure. A split under protocol
   version 1 has only a hash, so it is not detected in a snapshot.

@@ -15,7 +15,7 @@
 - **Without a reboot:** a backup that lacks no checkpoint matches the boot marker, so its restore started no wait. Every copied
   directory now does, also after a recursive `chown`. The test is
   `a_device_whose_files_are_restored_without_a_reboot_regains_unconfirmed_entries_first`.
-- **A rolled-back file system** is no copy. The [storage nonce](../restore-detection.md) and the synced position reveal it:
+- **A rolled-back file system** is no copy. The [storage nonce](../storage/restore-detection.md) and the synced position reveal it:
   `a_device_whose_file_system_is_rolled_back_without_a_reboot_regains_unconfirmed_entries_first`.
 - **A restart during the wait** ended it, and the device issued the last pallet again. A record now lasts until the node has caught up:
   `a_restart_does_not_end_the_catch_up_after_a_restore`.

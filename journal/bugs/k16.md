@@ -3,7 +3,7 @@
 Found in the project's records. It stays open under rules version 2, which is frozen.
 
 - **Cause.** It needed the reservation to be open at its position.
-- **Fix, in [rules version 3](../ledger-rules-3.md).** Each reservation keeps its holder's quota, and an issue within that applies after an admin's
+- **Fix, in [rules version 3](../ledger/ledger-rules-3.md).** Each reservation keeps its holder's quota, and an issue within that applies after an admin's
   release, also from a legacy backlog. After a restore, an issue beyond the quota applies if unreserved stock covers the excess, and is otherwise a conflict.
 - **Failed attempt.** The first fix trusted the writer's claim that the issue was covered, so any stolen key could take any reserved goods.
 - **No fix for a removal or demotion.** An honest offline issue and one that a thief signs after the removal are the same bytes, and a removed key is promised to

@@ -18,7 +18,7 @@
   stores no entry from a device that follows uncompared checkpoints, until it has reached the checkpoint that the device had when
   they linked (`a_node_that_is_behind_both_chains_carries_no_write_between_them`). Refusing all entries caused [intake-1](intake-1.md).
 - **What remained:** A write still crossed if it overtook the last checkpoint on an open link.
-- **Final fix:** Each run signs its [term](../terms.md), and no node holds an entry whose term its chain contradicts. That replaced the log ends
+- **Final fix:** Each run signs its [term](../replication/terms.md), and no node holds an entry whose term its chain contradicts. That replaced the log ends
   and the refusal of uncompared entries. `a_write_that_overtakes_the_last_checkpoint_does_not_reach_the_other_chain` was an expected failure.
 - **No fix:** A run that was signed under protocol version 1 has the same bytes whichever chain its writer had. A node that gets it without
   its writer's position cannot distinguish the two.

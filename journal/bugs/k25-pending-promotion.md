@@ -9,6 +9,6 @@
 - **Second attempt:** the node searched the later checkpoints for an entry that might hide a withdrawal. That dropped promotions
   which nobody had withdrawn, and missed a withdrawal in a request that also changed other members.
 - **Fix:** the request is stored, and ends when another entry names one of its members. Entries that omit members have format 1, and
-  [no effect](../protocol-version.md), so their admin sees a rejection. A request that an earlier release stored must be repeated.
+  [no effect](../replication/protocol-version.md), so their admin sees a rejection. A request that an earlier release stored must be repeated.
 - **Tests:** `a_pending_promotion_completes_after_a_restart`, `a_withdrawn_promotion_does_not_complete_after_a_restart` and
   `a_stored_promotion_completes_and_no_applied_entry_hides_its_withdrawal` (simulator).

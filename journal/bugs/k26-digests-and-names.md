@@ -10,9 +10,9 @@
 - **A lattice hash is too slow to maintain.** A prototype with BLAKE3's extended output took 1,130 to 1,220 ns per row of 40 bytes on a busy machine, against
   9 to 36 for XXH3, and a change hashes two rows. Moving that to the flush would keep it on every tablet's CPU. Computed on request, it has no advantage over a plain hash.
 - **Binding `view_hash` to the signed heads** costs nothing, but views with equal rows would differ, and it would depend on which logs a node keeps.
-- **Digests: fixed.** The API's `view_hash` is a [BLAKE3 hash of all rows](../view-hash.md), computed on request. The option
+- **Digests: fixed.** The API's `view_hash` is a [BLAKE3 hash of all rows](../views/view-hash.md), computed on request. The option
   `strong=true` is deleted. Applying costs no more, and the benchmarks now poll lengths through another route. Views under rules 1 to 4 keep their released
-  hash until the automatic raise, so that an operator can compare them across an upgrade. `order_hash` is still a sum; `checkpoint_hash` and `heads_hash` [prove an equal order](../view-hash.md#the-order).
+  hash until the automatic raise, so that an operator can compare them across an upgrade. `order_hash` is still a sum; `checkpoint_hash` and `heads_hash` [prove an equal order](../views/view-hash.md#the-order).
   The test is `values_with_an_equal_row_sum_have_different_view_hashes`.
 - **Names: fixed on the writer's node,** which cleans every local write through `Application::normalize_operation`. The test is
   `a_node_cleans_a_name_that_its_caller_did_not_clean`. The rules still compare bytes. Cleaning there would tie outcomes to one version

@@ -2,7 +2,7 @@
 
 - **Found in** the project's records. The code was read, and the benchmarks were not run again.
 - **One merge into a tail of 9.6 million entries took 32 s.** It finished, and its logs were not kept. Applying that
-  tail once took 27 s in `journal/rebase.md`, so one complete reorder would explain it. The promise about a view's lag allows
+  tail once took 27 s in `journal/views/rebase.md`, so one complete reorder would explain it. The promise about a view's lag allows
   four times that. The cause is not established.
 - **A relay's own writes waited 18 to 26 s with a truck in its camp.** They were confirmed. A write depends on the
   entries that its node has seen, so it cannot be confirmed before the truck's backlog has crossed the uplink. Status

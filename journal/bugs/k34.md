@@ -4,16 +4,16 @@
 - **Symptom:** each start of a node that writes adds a log, which takes about 250 bytes of every node's memory for good.
   Anchored entries and own receipts grow too.
 - **Cause:** a log is never retired, since an offline device may still have entries of it.
-- **Fix:** [retired logs](../retired-logs.md), for devices and snapshots. A hub still keeps every log.
+- **Fix:** [retired logs](../replication/retired-logs.md), for devices and snapshots. A hub still keeps every log.
 - **Test:** `the_logs_of_a_device_and_of_a_snapshot_do_not_grow_with_restarts`.
 
 ## The other kinds of growth
 
 | Kind | Where it ends | Why it stays |
 | --- | --- | --- |
-| 9 bytes per anchored entry | A gigabyte takes over 100 million unconfirmed entries. Confirmation frees it. | [Two designs](../ordering.md) were not built. |
+| 9 bytes per anchored entry | A gigabyte takes over 100 million unconfirmed entries. Confirmation frees it. | [Two designs](../replication/ordering.md) were not built. |
 | Own receipts | They take disk space, a few bytes each. | A receipt must stay readable. |
-| A stock card replays all handoffs | It gets slower. A pruned device answers 503 `hub_busy` if its hub needs over 60 s. | [An acceptance names no item](../audit.md). |
+| A stock card replays all handoffs | It gets slower. A pruned device answers 503 `hub_busy` if its hub needs over 60 s. | [An acceptance names no item](../ledger/audit.md). |
 
 These have no test.
 

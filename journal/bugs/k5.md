@@ -7,7 +7,7 @@
 - **Failed attempt:** a waiver closed the log, and the node copied the rest to a new log. A model tester showed that this
   [discards](gaps-3.md), [reorders](gaps-4.md), [rejects](gaps-5.md) and [doubles](gaps-6.md) writes, and [forgets their ids](gaps-8.md),
   mostly with no report. It was undone: the old bug is reported, destroys nothing, and ends if a copy turns up.
-- **Fix:** the [mirror](../mirror.md) restores the entry. If both copies are destroyed, an admin [waives its index](../waivers.md#entries-within-a-log).
+- **Fix:** the [mirror](../storage/mirror.md) restores the entry. If both copies are destroyed, an admin [waives its index](../replication/waivers.md#entries-within-a-log).
 - **A waiver without effect:** a hub refuses one that would release no entry. If the state changes between that check and the
   checkpoint, the entry is still confirmed, and the request gets `waiver_incomplete` if entries still wait. Withholding the entry
   would block its admin's log. Rejecting it would change an outcome: a waiver is an empty entry, which every release shows as applied.

@@ -8,6 +8,6 @@
 - **Test.** `imported_bundles_disagree_after_a_crash_until_the_operator_selects_one`, on real processes with one hub.
 - **Cost.** One record per distinct bundle. A restart forgets the selection, which the status shows.
 
-The [migration snapshot](../legacy-rows.md#the-migration-snapshot) reintroduced the bug: the first confirmer's bundle decided. Imports are now stored in
-the `O` record, and [only the operator selects one](../legacy-rows.md#uncertified-imports). Requiring one row in the bundle was not enough, since the order
+The [migration snapshot](../ledger/legacy-rows.md#the-migration-snapshot) reintroduced the bug: the first confirmer's bundle decided. Imports are now stored in
+the `O` record, and [only the operator selects one](../ledger/legacy-rows.md#uncertified-imports). Requiring one row in the bundle was not enough, since the order
 of the imports would still decide. A bundle that arrives after the snapshot is certified changes nothing.

@@ -6,7 +6,7 @@
 - **Cause:** nothing told detached writes from lost ones.
 - **Fix:** their receipts are `entry_detached`. The status lists their ids, and says, like the recipe, to look for a copy of the damaged entry first.
 - **Test:** `a_write_behind_a_damaged_one_is_detached_until_a_neighbour_supplies_that`. It replaces the tester's script, which follows the old recipe.
-- **Second fix:** a [waiver of the destroyed indexes](../waivers.md#entries-within-a-log) confirms the intact writes, so nobody enters them again, and
+- **Second fix:** a [waiver of the destroyed indexes](../replication/waivers.md#entries-within-a-log) confirms the intact writes, so nobody enters them again, and
   a late copy becomes a conflict (`a_write_that_is_entered_again_after_a_waiver_counts_once_if_a_copy_turns_up`).
 - **Failed attempt:** `acknowledge-loss` discarded the detached entries. On real processes, with 70 as the right stock:
 

@@ -1,6 +1,6 @@
 # pallets-2: closing a leftover handoff creates goods if its end was rejected without a conflict
 
-A model tester found it on real processes, before [rules version 3](../ledger-rules-3.md) was frozen.
+A model tester found it on real processes, before [rules version 3](../ledger/ledger-rules-3.md) was frozen.
 
 - **Cause.** Only some rejected ends put their waybill in doubt.
 - **Fix.** Every step that no correction will apply does, permanently.

@@ -5,7 +5,7 @@ Two operations take their rows from the view instead of their bytes: a handoff's
 
 A tablet sees such an acceptance applied, and counts 40. In the final order a cancellation comes first, so the acceptance names no row.
 A concurrent receipt of 5 takes its place in the number. The count then seems to have missed nothing, and the row has 40 instead of 45.
-A model found this by reading, after the [goods model](../goods-model.md) had found the same for `shipment.join`.
+A model found this by reading, after the [goods model](../testing/goods-model.md) had found the same for `shipment.join`.
 
 | Option | Assessment |
 | --- | --- |

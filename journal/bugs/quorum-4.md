@@ -5,4 +5,4 @@
 - **Fix.** The hubs keep an agreed view and certify it. A replay of outcomes starts with the certified tombstones, which no rule reads before their conflict is closed.
 - **Tests.** `tombstones_that_the_hubs_agree_on_reach_a_new_device_and_survive_a_replay`, `a_replay_keeps_the_outcome_that_a_certified_tombstone_decided`. record-1 has the limits.
 
-This fix and its tests were later replaced by [legacy rows](../legacy-rows.md) and `preview_tombstones.rs`.
+This fix and its tests were later replaced by [legacy rows](../ledger/legacy-rows.md) and `preview_tombstones.rs`.

@@ -1,9 +1,9 @@
 # raise-5: a retry across the raise counts twice (fixed)
 
-A model tester found it on real processes, before [rules version 3](../ledger-rules-3.md) was frozen.
+A model tester found it on real processes, before [rules version 3](../ledger/ledger-rules-3.md) was frozen.
 
 - **Cause.** An entry that is written under an earlier version has no request.
-- **Fix.** [Entries now record their request](../retries.md) under every rules version, and those of rules 3 and 4 match later ones.
+- **Fix.** [Entries now record their request](../replication/retries.md) under every rules version, and those of rules 3 and 4 match later ones.
   The test is `a_retry_across_the_raise_to_rules_5_counts_once`.
 - **A gap in that fix.** Under rules 3 and 4 an entry first had only the ledger's request, and no tag, so it did not match an attempt under
   rules 1 or 2. The fault check with an upgrade found that. It now has both.

@@ -1,6 +1,6 @@
 # raise-6: the retry of a group's correction discards another correction
 
-A model tester found it on real processes, before [rules version 3](../ledger-rules-3.md) was frozen.
+A model tester found it on real processes, before [rules version 3](../ledger/ledger-rules-3.md) was frozen.
 
 - **Cause.** Both had one request, and other conflicts.
 - **Fix.** An entry that only closes conflicts carries no request.

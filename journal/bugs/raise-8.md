@@ -8,4 +8,4 @@
   without it could pass no confirmation to the upgraded devices of its site.
 - **Test:** none, since it needs an old binary.
 
-The cases with an old program are closed: it [no longer connects](../link-protocol-3.md), which `scripts/check_upgrade.py` checks.
+The cases with an old program are closed: it [no longer connects](../merge/link-protocol-3.md), which `scripts/check_upgrade.py` checks.

@@ -8,4 +8,4 @@
   operation type, as the code of 25c4fd6 and 0dcaae3 computes them (for 25c4fd6, without the field `Writer::rules_version`). With 5,000
   seeds instead of 200, run once, this tombstone was the only difference.
 - **Detection.** Hubs exchange their confirmed digests at most every 2 s, and list a difference in `problems`.
-- **Repair,** with its tests, costs, limits and failed attempts: [legacy rows](../legacy-rows.md).
+- **Repair,** with its tests, costs, limits and failed attempts: [legacy rows](../ledger/legacy-rows.md).

@@ -23,4 +23,4 @@
   report has the same bytes as a true one, and ignoring both would cut off every node whose only route is such a hub.
   `known_issue_a_confirmer_repeats_the_stale_quorum_report_of_an_earlier_release` replays those reports.
 
-The cases with an old program are closed: it [no longer connects](../link-protocol-3.md), which `scripts/check_upgrade.py` checks.
+The cases with an old program are closed: it [no longer connects](../merge/link-protocol-3.md), which `scripts/check_upgrade.py` checks.

@@ -4,6 +4,6 @@
 - **Symptom.** Several WAL segments of one node were damaged in turn. Its view lacked stored writes of its own that waited for lost entries.
 - **Cause.** Damage took the record of a log, and no stored entry named that log ([seed-1000912001388](seed-1000912001388.md)).
 - **First fix.** The file `own-logs-1` had a second copy of those records. It could be damaged too.
-- **Fix.** The [mirror](../mirror.md) has the records and the writes. Without it, the node shows the staged writes of every log of its key.
+- **Fix.** The [mirror](../storage/mirror.md) has the records and the writes. Without it, the node shows the staged writes of every log of its key.
 - **Tests.** `a_node_restores_the_records_of_its_logs_from_the_mirror` and
   `a_node_shows_its_staged_writes_although_their_records_and_the_mirror_are_lost`.

@@ -1,6 +1,6 @@
 # shelves-3: closing a delivered handoff after the recount creates goods
 
-A model tester found it on real processes, before [rules version 3](../ledger-rules-3.md) was frozen.
+A model tester found it on real processes, before [rules version 3](../ledger/ledger-rules-3.md) was frozen.
 
 - **Cause.** Only the stock rows stored the doubt.
 - **Fix.** The waybill stores it too, and its next end flags.

@@ -1,6 +1,6 @@
 # stores-1: the late offer of an applied acceptance ends the doubt
 
-A model tester found it on real processes, before [rules version 4](../ledger-rules-4.md) was frozen. The sites showed 80 and 20 for 90 and 10, with no flag.
+A model tester found it on real processes, before [rules version 4](../ledger/ledger-rules-4.md) was frozen. The sites showed 80 and 20 for 90 and 10, with no flag.
 
 - **Cause.** An acceptance that matched a cancelled offer, or was resolved with its offer, left no open record. After both counts, its late offer passed for a new shipment.
 - **Fix.** No doubt ends, as under version 3.

@@ -1,7 +1,7 @@
 # Seeds from 31,000,000 on, after retired logs
 
 A sweep in all modes ran 47,790 seeds on six builds, of which 194 failed. A model analysed a sample of the 178 refusals as `retry_undecidable`, and all
-others but one. [A lookup at a new hub](../retired-logs.md) and [the reload of keys](wal-loses-keys.md) have their own entries.
+others but one. [A lookup at a new hub](../replication/retired-logs.md) and [the reload of keys](wal-loses-keys.md) have their own entries.
 
 ## Bugs
 

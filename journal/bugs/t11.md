@@ -14,4 +14,4 @@ are only further fixed runs. It no longer says that the journal lists each (thre
 | K27 | Repeating the read | `a_read_of_damaged_history_waits_for_its_repair` |
 
 **QUIC.** `messages_of_every_size_cross_a_quic_link` passed 60 of 60 runs, four at a time, at a load of about 50 on 32 cores. Its
-[probable cause](../quic.md#a-test-that-failed-once), a UDP port in use, was fixed earlier and remains unproven.
+[probable cause](../merge/quic.md#a-test-that-failed-once), a UDP port in use, was fixed earlier and remains unproven.

@@ -2,7 +2,7 @@
 
 - **Found by** a model tester. The only hub was wiped and restored from its bundle. It showed a confirmed count as rejected, and its tablet
   as applied.
-- **Cause.** The choice of [legacy rows](../legacy-rows.md) travelled only from a live hub, so the restored hub chose again without any.
+- **Cause.** The choice of [legacy rows](../ledger/legacy-rows.md) travelled only from a live hub, so the restored hub chose again without any.
   Restoring from a linked device or from a bundle of 0dcaae3, `recover choose-chain` and `recover follow` showed the same result.
 - **Fix.** Nodes store the choice with a confirmer's signature. Bundles carry it, any member serves it, and `choose-chain` takes it from the
   lost chain. A choice that no hub had inherited rows for is marked as assumed, and yields to a signed one until a snapshot is certified.

@@ -1,6 +1,6 @@
 # Delivered goods stay in transit after the raise to rules 5 (fixed)
 
-The [goods model](../goods-model.md) found the first two cases. The stock rows were right or flagged, but the handoff was listed as
+The [goods model](../testing/goods-model.md) found the first two cases. The stock rows were right or flagged, but the handoff was listed as
 open, so a clerk could receive it again. The cause is common: earlier rules kept the steps of a rejected offer, and rules 5 kept nothing.
 
 | Seeds | History | Fix |

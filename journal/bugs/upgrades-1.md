@@ -10,8 +10,8 @@
 The test then failed in 10 of 90 runs under load. A new device discarded its relay's only digest if that arrived before the genesis
 record, and so never compared views. A node now sends its digest again when it receives the peer's first.
 
-That fix was replaced by [legacy rows](../legacy-rows.md), which a device fetches through a relay of any release. The test is now
+That fix was replaced by [legacy rows](../ledger/legacy-rows.md), which a device fetches through a relay of any release. The test is now
 `a_new_device_behind_a_relay_shows_only_the_chosen_outcomes_and_replays_them_offline`. The tester's script waits for an unscheduled
 snapshot, which no longer exists. Without that wait it passes with a killed and a new device, behind an upgraded and a 0dcaae3 relay.
 
-The cases with an old program are closed: it [no longer connects](../link-protocol-3.md), which `scripts/check_upgrade.py` checks.
+The cases with an old program are closed: it [no longer connects](../merge/link-protocol-3.md), which `scripts/check_upgrade.py` checks.

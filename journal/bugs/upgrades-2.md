@@ -9,4 +9,4 @@
 - **Cost.** Such a hub builds a snapshot about every 2 to 4 s under load. One that is upgraded after the certification does so until the next snapshot.
 - **Limit.** Disks that are replaced in the seconds before the certification still lose the agreed view.
 
-This fix and its tests were later replaced by [legacy rows](../legacy-rows.md) and `preview_tombstones.rs`.
+This fix and its tests were later replaced by [legacy rows](../ledger/legacy-rows.md) and `preview_tombstones.rs`.

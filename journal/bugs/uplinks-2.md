@@ -8,4 +8,4 @@
 - **Not fixed:** the tester once saw no answer through a relay beside hubs of an earlier release, and inferred that such
   a hub forwards no query. That was not investigated.
 
-The cases with an old program are closed: it [no longer connects](../link-protocol-3.md), which `scripts/check_upgrade.py` checks.
+The cases with an old program are closed: it [no longer connects](../merge/link-protocol-3.md), which `scripts/check_upgrade.py` checks.

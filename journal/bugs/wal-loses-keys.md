@@ -3,7 +3,7 @@
 - **Found by** a model tester, on real processes: another body under such a key applied, instead of getting a 422.
 - **Worse.** The simulator then showed that the *same* body counted twice. The count of known requests survived in a newer WAL file, so the
   node reloaded nothing, and a view remembers only 256 keys.
-- **Cause.** The [mirror](../mirror.md) dropped a key once its write was confirmed. But a peer has only a hash of the key with the body.
+- **Cause.** The [mirror](../storage/mirror.md) dropped a key once its write was confirmed. But a peer has only a hash of the key with the body.
 - **Fix.** The mirror keeps every key that the node remembers, and the counts. If both copies are damaged, the node resets the counts and reloads.
 - **Rejected.** A tag of the key alone would show a mismatch from history. With 32 bits, 500,000 reloaded keys would refuse one new key in 8,600.
   Only reloading would keep the 422 wrong, and flag every write of an offline device.

@@ -1,4 +1,4 @@
-//! The table of confirmed logs, part of which may be outside memory. See `journal/log-archives.md`.
+//! The table of confirmed logs, part of which may be outside memory. See `journal/replication/log-archives.md`.
 
 use std::{fmt::Debug, sync::Arc};
 

@@ -1,4 +1,4 @@
-//! Retired logs, which no snapshot has and a node may forget. See `journal/retired-logs.md`.
+//! Retired logs, which no snapshot has and a node may forget. See `journal/replication/retired-logs.md`.
 //!
 //! The **active** logs are equal on all nodes, and [`ChainState::apply`] reads no others. What a state has of the
 //! retired ones is local: a prefix of the confirmed entries, which is the whole if the log is **known**.

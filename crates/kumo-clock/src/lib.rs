@@ -5,7 +5,7 @@
 //! other. A [`ClockMap`] follows those samples to bound the time between two entries.
 //!
 //! This assumes only that the boot clock, which includes suspension, has about the right rate.
-//! `docs/formats/clocks.md` has the rules, and `journal/verified-clocks.md` the alternatives.
+//! `docs/formats/clocks.md` has the rules, and `journal/ledger/verified-clocks.md` the alternatives.
 
 #![deny(clippy::disallowed_methods)]
 

@@ -1,7 +1,7 @@
 //! Has a leader confirm a backlog at the rate of its camps' downlinks, with fresh writes in every checkpoint.
 //!
 //! A camp learns that its write is confirmed only after every earlier checkpoint. The backlog therefore waits
-//! here, where a fresh write can overtake it, and not in the send queues. See `journal/confirmation-latency.md`.
+//! here, where a fresh write can overtake it, and not in the send queues. See `journal/merge/confirmation-latency.md`.
 
 use std::{
     ops::{Range, RangeInclusive},

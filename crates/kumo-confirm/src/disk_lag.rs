@@ -1,7 +1,7 @@
 //! Detects a leader whose disk is much slower than those of a majority.
 //!
 //! A sample follows one checkpoint. The time until its certificate is the majority's latency, and the time from
-//! then until the leader's vote is durable is its lag. See `journal/slow-leader.md`.
+//! then until the leader's vote is durable is its lag. See `journal/replication/slow-leader.md`.
 
 use std::time::Duration;
 

@@ -3,7 +3,7 @@
 //! A node's **reply age** is the time since it sent the newest message that a majority has answered. It is
 //! sampled once per heartbeat, so it shows delay, loss and queueing alike. A leader with a high reply age reports
 //! that. Its followers then measure their own, and one that is much faster over the same period starts an
-//! ordinary election. See `journal/slow-leader.md`.
+//! ordinary election. See `journal/replication/slow-leader.md`.
 
 use std::{
     collections::{BTreeMap, VecDeque},

@@ -65,7 +65,7 @@ pub struct Settings {
     ///
     /// A rebooted hub then stays `current`, so confirmation resumes with any majority. It is off by
     /// default, because it needs that medium and adds a sync of it to every vote. Turn it on where hubs
-    /// often lose power together. See `journal/readiness.md`.
+    /// often lose power together. See `journal/storage/readiness.md`.
     pub durable_marker_directory: Option<PathBuf>,
     /// The codes of the takeovers that this node follows; see [`Takeover`](crate::Takeover).
     #[serde(skip_serializing_if = "Vec::is_empty")]

@@ -2,7 +2,7 @@
 //!
 //! Such writes stay staged in the graph, so nothing anchors or confirms them ahead of their dependencies.
 //! Only the node's own view has them, after the entries that it showed before a fork withdrew them.
-//! See `journal/causal-order.md`.
+//! See `journal/replication/causal-order.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -1,7 +1,7 @@
 //! The mirror: a second copy of this node's unconfirmed runs, and of the records that no peer can supply.
 //!
 //! Its frames follow the slots of the synced end in one file, so one fsync covers both. They are written only after
-//! the WAL's fsync, so the mirror never has a write whose dependencies were not durable. See `journal/mirror.md`.
+//! the WAL's fsync, so the mirror never has a write whose dependencies were not durable. See `journal/storage/mirror.md`.
 
 use std::collections::BTreeMap;
 use std::io;

@@ -57,7 +57,7 @@ pub enum RebaseStrategy {
     /// Executes every entry again, over its resolved slots.
     ///
     /// It saves one comparison per slot, and is off because it was 1.1 to 2.4 times slower in every case of
-    /// `journal/rebase.md`. Turn it on to test whether a wrong view comes from an application whose result
+    /// `journal/views/rebase.md`. Turn it on to test whether a wrong view comes from an application whose result
     /// depends on more than its slots.
     WholeSuffix,
 }

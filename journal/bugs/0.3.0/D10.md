@@ -8,7 +8,7 @@ A model found it among the exceptions that release 0.3.0 documents.
   as after regaining the writer role. It returns those shares and renews those escrows, and under rules 6 both flag their rows. Named
   reservations now store their count too. A node that may lack its writes plans nothing.
 - **Tests.** `protected_stock.rs` in the interface tests: `share_whose_issue_a_restore_destroyed_is_not_spent_again`.
-  [The model](../../escrow-model.md).
+  [The model](../../testing/escrow-model.md).
 - **Later fixes.** If the protection was off at that time, neither flagged its row, and a new protection shared the units again. Both flag it:
   `share_that_a_restore_made_obsolete_flags_its_row_while_the_protection_is_off`, `restored_owner_flags_stock_whose_protection_is_off`.
   See also [storage2](storage2.md), [storage3](storage3.md) and [storage9](storage9.md).

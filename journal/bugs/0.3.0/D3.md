@@ -6,7 +6,7 @@ A model found it among the exceptions that release 0.3.0 documents.
 - **Cause.** The device cannot act on an `item.set` that it has not received, and the owner did not wait for it.
 - **Fix.** Under rules 6, the `item.set` records the sites that have the item. There, nobody spends it until each device that gets shares has
   written an automatic acknowledgement. Until the first grant, a merge applies their earlier issues to unreserved stock. Removing a device that
-  has not acknowledged flags the rows, and so does an open conflict that takes goods from one. [The model](../../escrow-model.md) found both.
+  has not acknowledged flags the rows, and so does an open conflict that takes goods from one. [The model](../../testing/escrow-model.md) found both.
 - **Rejected on paper.** Waiting at every site, or for every writer: one spare tablet in a box would stop deliveries that it cannot know of.
   A share of the whole row for each device needs no acknowledgement, but a device that leaves before it returns the excess stops all others.
 - **Tests.** `share_holders.rs` in the ledger tests, from `nobody_gets_stock_that_an_offline_device_may_issue_as_unprotected` on.

@@ -12,6 +12,6 @@ A model found it among the exceptions that release 0.3.0 documents.
   each had counted, so the reason `requested` now stops only unreserved stock. My first test of whether an owner works at its site
   left a device without a part while its successor could not write; the model showed that.
 - **Tests.** `protected_stock.rs` in the interface tests: `write_without_the_precheck_takes_no_share_of_another_member`,
-  `successor_of_a_removed_owner_spends_only_after_a_count`. `protected_rows.rs` in the ledger tests. [The model](../../escrow-model.md).
+  `successor_of_a_removed_owner_spends_only_after_a_count`. `protected_rows.rs` in the ledger tests. [The model](../../testing/escrow-model.md).
 - **Cost and limits.** One entry per row and connected admin. Rules 5 set no flag. A removed device that is offline still spends, and no
   fix exists: its disk and its messages equal those of a member that is offline, which must be able to spend its share.

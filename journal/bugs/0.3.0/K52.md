@@ -7,7 +7,7 @@ A model found it in the project's records. [k37](../k37-recount-flags.md) has th
   A limited member's node also refuses to save, with `precheck=false`, an operation on a protected row of another site. That let a
   current member stop any row: `write_without_the_precheck_flags_no_protected_row_of_another_site` in the interface tests.
 - **Failed attempts.** Flagging a rejected outflow only if it drew on a share missed an honest override that a removal had
-  overtaken. In [the model](../../escrow-model.md), others then took 3 units from a shelf of 2. Ignoring a share that it had not drawn on
+  overtaken. In [the model](../../testing/escrow-model.md), others then took 3 units from a shelf of 2. Ignoring a share that it had not drawn on
   lost an honest count that showed a theft. Using the name's present limit lost the issues of a moved tablet ([record1](record1.md)).
 - **Tests.** `protected_rows.rs` in the ledger tests: `removed_key_stops_no_protected_row_of_another_site`,
   `override_of_a_removed_member_stops_the_row_of_its_site`.

@@ -6,5 +6,5 @@
 - **Failed attempt:** A view that stops for the rows published its state before rules 2, as one does before unsupported rules, and readiness accepted that shorter view. The expected-failure test then passed, and
   the device saved writes. But a write that it had saved before the import was a 404, and it showed 9 kits where the hub had 1. The unconfirmed entries are ordered after the whole chain, so a view of a prefix
   omits them. That is worse than the 503. Giving up the later checkpoints, as in [K57](K57.md), would keep those writes, but was not tried: the bundle would then never reach the node's neighbours.
-- **Not tried:** Rows that no missing tombstone affects could be served. Release 0.2.0 did that with 1,650 lines, which [had three bugs of their own](../../legacy-rows.md) and were deleted.
+- **Not tried:** Rows that no missing tombstone affects could be served. Release 0.2.0 did that with 1,650 lines, which [had three bugs of their own](../../ledger/legacy-rows.md) and were deleted.
 - **Test:** `known_issue_an_offline_device_without_the_legacy_rows_refuses_reads`

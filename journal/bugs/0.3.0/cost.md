@@ -11,4 +11,4 @@ The command is `kumo bench merge --confirmers 3 --devices 38 --links field --mis
 | a15057ca | 26.84 s (26.59 to 26.97) | 27.15 s (27.10 to 27.29) | Hub CPU 27 to 29 s against 15 to 18. Idle 44 to 45 s after the merge, against 14 to 15. The download has 4.5 to 4.7 MB against 4.3 to 4.4. |
 | 5adaf211, the last candidate of 0.4.0 | 27.00 s (26.93 to 27.04) | 26.73 s (26.58 to 26.91) | Hub CPU 24 to 27 s against 15 to 16. Idle 42 to 45 s after the merge, against 17 to 20. The download has 4.4 to 4.8 MB against 4.3 to 4.4, and the upload is equal. |
 
-The later idle time of 1fb18a29 comes from its reconciler, which gives each count its variance. [The profile](../../where-the-time-goes.md#the-hubs-cpu-time-after-the-bug-fixes) has the cause and a partial fix.
+The later idle time of 1fb18a29 comes from its reconciler, which gives each count its variance. [The profile](../../merge/where-the-time-goes.md#the-hubs-cpu-time-after-the-bug-fixes) has the cause and a partial fix.

@@ -1,6 +1,6 @@
 # escrow5: a count cleared the flag of an issue that it had missed
 
-[The escrow model](../../escrow-model.md) found it, with seed 3035213. It was not reproduced on real processes.
+[The escrow model](../../testing/escrow-model.md) found it, with seed 3035213. It was not reproduced on real processes.
 
 - **How it showed.** A node released a removed holder's share, and then counted the row. The holder's last issue was merged first and emptied
   the share, so the release was rejected. The count cleared that issue's flag, and the nodes could take 22 of 17 units.

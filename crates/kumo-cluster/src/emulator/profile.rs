@@ -144,7 +144,7 @@ pub struct LinkArgs {
     /// Carries TCP as packets too, with the kernel's congestion control and retransmissions. Runs the
     /// cluster in a private network namespace.
     // Turn it on to measure links with loss or outages. It is off because it needs user namespaces, hides
-    // the APIs from other programs and costs CPU time. See journal/packet-links.md.
+    // the APIs from other programs and costs CPU time. See journal/testing/packet-links.md.
     #[arg(long)]
     pub packets: bool,
     /// Puts the trucks on the LAN of camp-00, behind its uplink.

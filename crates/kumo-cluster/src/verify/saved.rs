@@ -15,7 +15,7 @@ use crate::workload::{OperationLines, is_relative_reversal, resolve_reversal};
 
 /// A batch ends at this size, so that large values stay below the API's limit on a body.
 const MAX_BATCH_BYTES: usize = 4 << 20;
-/// Without a limit, writers get millions of entries ahead of the hubs. See `journal/aging-benchmark.md`.
+/// Without a limit, writers get millions of entries ahead of the hubs. See `journal/testing/aging-benchmark.md`.
 const MAX_UNCONFIRMED_BATCHES: usize = 3;
 
 pub(super) type FingerprintsByLog = HashMap<LogId, Vec<Option<Fingerprint>>>;

@@ -7,7 +7,7 @@ use super::StockKey;
 
 /// The rows of each site that get a revision at their first inflow. The others get one at their first
 /// count or conflict. A revision in every row would add too much to a snapshot: see
-/// `journal/ledger-rules-2.md`.
+/// `journal/ledger/ledger-rules-2.md`.
 const TRACKED_ROWS_PER_SITE: u16 = 256;
 /// An unseen inflow requests a recount only of the untracked rows in its hash bucket.
 const BUCKET_COUNT: usize = 32;

@@ -1,6 +1,6 @@
 //! Short identifiers of counts, and of the tasks, handoffs and reservations that share a name.
 //!
-//! An entry id would add about 18 bytes to each row and operation. `journal/ledger-rules-2.md` has the sizes.
+//! An entry id would add about 18 bytes to each row and operation. `journal/ledger/ledger-rules-2.md` has the sizes.
 
 use kumo_log::{EntryId, codec};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};

@@ -1,7 +1,7 @@
 //! The JSON of history items.
 //!
 //! It is written directly, since serde would parse each operation's JSON again and escape text that
-//! needs none. `journal/http-api.md` has the figures.
+//! needs none. `journal/interfaces/http-api.md` has the figures.
 
 use std::collections::HashMap;
 

@@ -1,7 +1,7 @@
 //! Corrects stock rows whose counts were concurrent with other entries, by replaying them in physical order.
 //!
 //! This is no part of the rules: it plans `stock.reconcile` operations, which state their own effects.
-//! `docs/reconciliation.md` describes the results, and `journal/reconciliation.md` the design.
+//! `docs/reconciliation.md` describes the results, and `journal/ledger/reconciliation.md` the design.
 
 mod evidence;
 mod plan;

@@ -1,6 +1,6 @@
 //! Decides whether a row's last count may include a movement that is recorded after it.
 //!
-//! `journal/late-records.md` explains why a count without a variance needs no margin.
+//! `journal/ledger/late-records.md` explains why a count without a variance needs no margin.
 
 use kumo_log::codec::{decode_zigzag, encode_zigzag};
 

@@ -1,6 +1,6 @@
 //! Times the view engine with the ledger on one thread, without a network. Linux only.
 //!
-//! Every run is checked against a plain replay. `journal/views.md` and `journal/rebase.md` have results.
+//! Every run is checked against a plain replay. `journal/views/views.md` and `journal/views/rebase.md` have results.
 
 mod fixture;
 mod merge;

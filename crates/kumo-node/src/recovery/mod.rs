@@ -1,4 +1,4 @@
-//! An operator's remedies beyond the fault model. `journal/disaster-recovery.md` has the design.
+//! An operator's remedies beyond the fault model. `journal/storage/disaster-recovery.md` has the design.
 
 mod abandoned_chain;
 mod follow;

@@ -1,7 +1,7 @@
 //! The memory allocator, and the return of freed memory to the operating system.
 //!
 //! With glibc's allocator, the core thread waited up to a second for locks that the descheduled view thread
-//! held, and an idle device kept 100 MiB. See `journal/truck-merge.md`.
+//! held, and an idle device kept 100 MiB. See `journal/merge/truck-merge.md`.
 
 use std::cell::Cell;
 use std::time::{Duration, Instant};
@@ -28,11 +28,11 @@ pub use mimalloc::MiMalloc as Allocator;
 pub fn configure_allocator() {
     /// A buffer of this size grows by remapping its pages, and so leaves no freed copy behind.
     const REMAP_THRESHOLD_KIB: std::ffi::c_long = 256;
-    /// With the default of 1 s, an idle device keeps up to 10 MiB more. See `journal/view-memory.md`.
+    /// With the default of 1 s, an idle device keeps up to 10 MiB more. See `journal/views/view-memory.md`.
     const PURGE_DELAY_MS: std::ffi::c_long = 10;
     mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, PURGE_DELAY_MS);
     // With address hints, each remappable buffer gets a new address, and 2 KiB of page map that are never freed.
-    // See `journal/aging-benchmark.md`.
+    // See `journal/testing/aging-benchmark.md`.
     if option_env!("MIMALLOC_DEFINES").is_some_and(|defines| defines.contains("MI_NO_ALIGNED_HINT"))
     {
         mimalloc::option_set(

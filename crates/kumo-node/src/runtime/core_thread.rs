@@ -70,7 +70,7 @@ impl Core {
     }
 
     /// Each [`Replica::advance`] visits every link, and each link adds events, so one call per event would cost the
-    /// square of the link count. See `journal/large-fleet.md`.
+    /// square of the link count. See `journal/merge/large-fleet.md`.
     fn gather_peer_events(&self) {
         let duration = Duration::from_micros((self.peers.len() as u64).pow(2));
         if duration >= GATHERING_DURATIONS.start && !self.compute_timeout().is_zero() {

@@ -1,4 +1,4 @@
-//! How the operating system schedules each kind of thread. See `journal/core-thread.md`.
+//! How the operating system schedules each kind of thread. See `journal/replication/core-thread.md`.
 
 /// What waits for a thread.
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -1,4 +1,4 @@
-//! The scenarios in which other ordering and heads rules failed; see `journal/ordering.md`.
+//! The scenarios in which other ordering and heads rules failed; see `journal/replication/ordering.md`.
 
 use kumo_log::{EntryId, ForkProof, Payload, batch::Batch, codec};
 

@@ -1,7 +1,7 @@
 //! Group commit: one sync at a time, and the actions that wait for it.
 //!
 //! A sync starts as soon as there is a change and the previous sync has finished. Clients see nothing
-//! that it does not cover: replies wait here, and views in the view engine. See `journal/durability.md`.
+//! that it does not cover: replies wait here, and views in the view engine. See `journal/storage/durability.md`.
 
 use std::collections::VecDeque;
 

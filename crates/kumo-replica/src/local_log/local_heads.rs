@@ -1,7 +1,7 @@
 //! The ends that every new write and membership change of this node follows, and their records.
 //!
 //! Each such entry follows the node's previous one. Damage or a fork can take that, or an entry that
-//! the node has shown, out of the view. See `journal/causal-order.md`.
+//! the node has shown, out of the view. See `journal/replication/causal-order.md`.
 
 use std::collections::BTreeMap;
 

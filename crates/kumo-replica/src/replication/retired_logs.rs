@@ -1,6 +1,6 @@
 //! Forgets retired logs with the history that has them, and recovers them from the history or from a confirmer.
 //!
-//! No timer here decides whether an entry is stored: that needs its log to be known. See `journal/retired-logs.md`.
+//! No timer here decides whether an entry is stored: that needs its log to be known. See `journal/replication/retired-logs.md`.
 
 use std::{collections::BTreeSet, time::Duration};
 

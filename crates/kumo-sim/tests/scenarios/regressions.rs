@@ -1,4 +1,4 @@
-//! Bugs that random runs found (`journal/simulation.md`), each scripted so that no seed has to find it.
+//! Bugs that random runs found (`journal/testing/simulation.md`), each scripted so that no seed has to find it.
 
 use std::time::Duration;
 

@@ -1,7 +1,7 @@
 //! A history block: consecutive small checkpoints, without the fields that their entries determine.
 //!
 //! The entries of all checkpoints share one pack. Log hashes, pack hashes and parent hashes are computed again when a
-//! checkpoint is read, so its hash is unchanged. See `journal/history-compaction.md`.
+//! checkpoint is read, so its hash is unchanged. See `journal/storage/history-compaction.md`.
 
 use std::collections::BTreeMap;
 use std::ops::Range;

@@ -1,6 +1,6 @@
 //! Replaces consecutive old segments of small checkpoints by one segment of [blocks](super::block).
 //!
-//! The new file is durable before its sources are removed. See `journal/history-compaction.md`.
+//! The new file is durable before its sources are removed. See `journal/storage/history-compaction.md`.
 
 use std::collections::BTreeSet;
 

@@ -1,7 +1,7 @@
 //! Stores the key suffixes of a chunk as one column per byte offset in the key.
 //!
 //! Names with a fixed layout, such as UUIDs, then cost their entropy: each column has few distinct bytes,
-//! or only one. Names made of words compress better as they are. See `journal/snapshots.md`.
+//! or only one. Names made of words compress better as they are. See `journal/views/snapshots.md`.
 
 use std::ops::Range;
 

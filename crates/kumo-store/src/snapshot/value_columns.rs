@@ -1,7 +1,7 @@
 //! Stores the long values of a chunk as one column per varint and byte of it.
 //!
 //! A row of counters and a time then costs about the entropy of each. Any bytes survive the split, but text
-//! compresses better as it is. See `journal/rules-5-bytes.md`.
+//! compresses better as it is. See `journal/ledger/rules-5-bytes.md`.
 
 use kumo_log::{DecodeError, codec};
 

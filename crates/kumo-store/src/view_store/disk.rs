@@ -2,7 +2,7 @@
 //!
 //! The library has no multi-get, and one of its lookups costs as much as scanning a page, so each of
 //! its values holds a page of consecutive rows. Scattered changes touch most pages, so a commit writes only
-//! the changed rows, as a delta. `journal/view-store.md` and `journal/view-flush.md` have the measurements.
+//! the changed rows, as a delta. `journal/views/view-store.md` and `journal/views/view-flush.md` have the measurements.
 
 use std::fs;
 use std::io;

@@ -1,7 +1,7 @@
 //! Admits backlogs at a confirmer no faster than the fleet consumes them, and shares that rate among their writers.
 //!
 //! A camp learns that its own write is confirmed only after it has downloaded and applied every earlier checkpoint. A
-//! backlog therefore waits here, where writers with less recent usage overtake it. See `journal/fair-admission.md`.
+//! backlog therefore waits here, where writers with less recent usage overtake it. See `journal/merge/fair-admission.md`.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},

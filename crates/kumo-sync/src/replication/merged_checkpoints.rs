@@ -1,7 +1,7 @@
 //! Codes consecutive checkpoints as one list of entries, for a link that is too slow for their headers.
 //!
 //! At the fleet's usual rate, hashes and log ids are nine tenths of a checkpoint. The receiver computes them from its
-//! chain, adds the entries that it stores, and verifies the result with the last certificate. See `journal/thin-links.md`.
+//! chain, adds the entries that it stores, and verifies the result with the last certificate. See `journal/merge/thin-links.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
 

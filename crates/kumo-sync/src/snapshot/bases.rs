@@ -2,7 +2,7 @@
 //!
 //! Each device reports the snapshots that it has, and the reports travel to every confirmer. A device that
 //! goes offline stops reporting, so its last report names the snapshot that it will return with. Reports are
-//! not signed: a wrong one only costs bytes. See `journal/snapshot-rows.md`.
+//! not signed: a wrong one only costs bytes. See `journal/views/snapshot-rows.md`.
 
 use std::{
     cmp::Reverse,

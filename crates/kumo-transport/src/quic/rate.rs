@@ -2,7 +2,7 @@
 //!
 //! The sender paces at the rate that the receiver measures, corrected so that a short queue stays at the
 //! bottleneck. Random loss, outages and a queue in the other direction change neither measurement.
-//! Rates are in bytes per second and times in seconds. `journal/quic.md` has the alternatives.
+//! Rates are in bytes per second and times in seconds. `journal/merge/quic.md` has the alternatives.
 
 use std::collections::VecDeque;
 

@@ -1,4 +1,4 @@
-//! Measurements for `journal/transport.md`. They print figures and assert only correctness:
+//! Measurements for `journal/merge/transport.md`. They print figures and assert only correctness:
 //! `cargo test --release -p kumo-transport --test loopback -- --ignored --nocapture NAME`.
 
 use std::time::Duration;

@@ -1,7 +1,7 @@
 //! The start of a large tail, executed like confirmed entries: without undo records.
 //!
 //! It takes about a fifth of a window's memory, but can only be discarded whole. That suits a tail that the next
-//! checkpoints displace anyway. See `journal/view-memory.md`.
+//! checkpoints displace anyway. See `journal/views/view-memory.md`.
 
 use hashbrown::HashMap;
 use kumo_log::{EntryId, LogId, Payload};

@@ -1,6 +1,6 @@
 //! A cryptographic hash of all rows, which a later view computes again only for the key ranges that have changed.
 //!
-//! Levels are immutable, so a range is unchanged if the same levels have keys in it. See `journal/view-hash.md`.
+//! Levels are immutable, so a range is unchanged if the same levels have keys in it. See `journal/views/view-hash.md`.
 
 use std::{
     ops::ControlFlow,

@@ -1,7 +1,7 @@
 //! Writes the rows of a snapshot to the store while it downloads, so that installing it only commits them.
 //!
 //! One job holds an open ingestion, and waits for parts. Anything else that needs the store cancels it, and the
-//! installation then reads every row. See `journal/snapshot-installation.md`.
+//! installation then reads every row. See `journal/views/snapshot-installation.md`.
 
 use std::sync::{Arc, Weak, mpsc};
 

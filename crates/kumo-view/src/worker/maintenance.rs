@@ -1,4 +1,4 @@
-//! Flushing, compaction and the release of memory. See `journal/view-flush.md`.
+//! Flushing, compaction and the release of memory. See `journal/views/view-flush.md`.
 
 use std::time::Duration;
 

@@ -1,7 +1,7 @@
 //! Decides when the worker executes a large number of unconfirmed entries.
 //!
 //! Checkpoints and small changes never wait. Large work on the tail waits while later input is likely to make it
-//! obsolete, but a change is published within 1 s, or 4 times the cost of the work. See `journal/view-scheduler.md`.
+//! obsolete, but a change is published within 1 s, or 4 times the cost of the work. See `journal/views/view-scheduler.md`.
 
 use std::{collections::VecDeque, time::Duration};
 

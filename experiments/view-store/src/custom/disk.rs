@@ -2,7 +2,7 @@
 //!
 //! Each ingestion becomes one delta table. Compaction merges small deltas with each other, and
 //! folds them into the base one table at a time, so it needs little extra disk space.
-//! `journal/view-store.md` compares this with the `lsm-tree` crate.
+//! `journal/views/view-store.md` compares this with the `lsm-tree` crate.
 
 use std::fs;
 use std::path::{Path, PathBuf};

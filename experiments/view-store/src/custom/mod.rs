@@ -1,5 +1,5 @@
 //! A two-level LSM tree written for the view. It is not used, because storage should come from a
-//! maintained library; `journal/view-store.md` says what it would gain.
+//! maintained library; `journal/views/view-store.md` says what it would gain.
 
 mod block;
 mod disk;

@@ -1,5 +1,5 @@
-//! Rules versions 3 and 4, which identify exactly what each writer saw. `journal/ledger-rules-3.md` has the
-//! design, and `journal/ledger-rules-4.md` the differences.
+//! Rules versions 3 and 4, which identify exactly what each writer saw. `journal/ledger/ledger-rules-3.md` has the
+//! design, and `journal/ledger/ledger-rules-4.md` the differences.
 //!
 //! Their invariant: a stock row equals its shelf, is named by an open conflict, or has `needs_recount`.
 //! A **legacy** operation was written under an earlier version, and has no [`ObservedState`].

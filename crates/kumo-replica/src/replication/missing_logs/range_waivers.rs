@@ -1,4 +1,4 @@
-//! Continues an own log across entries that an admin has waived. See `journal/waivers.md`.
+//! Continues an own log across entries that an admin has waived. See `journal/replication/waivers.md`.
 
 use std::ops::Range;
 

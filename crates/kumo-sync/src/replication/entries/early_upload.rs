@@ -1,7 +1,7 @@
 //! The first batches on a new link to a confirmer, which are sent before the confirmer's request arrives.
 //!
 //! The link is idle for that round trip, so a batch that turns out to be useless delays little. Of a backlog, it has
-//! only logs whose length at the confirmers is known: those not sent since the last request. See `journal/failover.md`.
+//! only logs whose length at the confirmers is known: those not sent since the last request. See `journal/merge/failover.md`.
 
 use std::{
     collections::{BTreeMap, BTreeSet},

@@ -21,7 +21,7 @@ const NEW_LINK_DELAY: Duration = Duration::from_millis(500);
 /// confirmers. Every receiver pays one signature check per log and push.
 const MAX_PUSH_DELAY: Duration = Duration::from_millis(100);
 /// A fast link gathers only streams of this many entries per second. Every entry that is in transit during a
-/// write adds a head to later entries. See `journal/ordering.md`.
+/// write adds a head to later entries. See `journal/replication/ordering.md`.
 const MIN_GATHERED_ENTRY_RATE: f64 = 100.0;
 /// The entry bytes of a batch between confirmers or away from them. Larger batches compress better.
 const BATCH_BYTES: usize = 3 << 20;
