@@ -1,4 +1,4 @@
-"""The labels of the violations that the README lists as known issues, or that the manual states as limits."""
+"""The labels of the violations that docs/known-issues.md lists, or that the manual states as limits."""
 
 NEW = "NEW"
 
