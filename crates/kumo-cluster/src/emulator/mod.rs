@@ -216,6 +216,8 @@ struct Network {
     sources: HashMap<IpAddr, usize>,
     profile: LinkProfile,
     uplinks: BTreeMap<String, Uplink>,
+    /// For each node, the link that carries all that it sends to other hubs, if it is a hub.
+    hub_links: Vec<Arc<Bottleneck>>,
     /// Numbers the links of single connections, so that a redial does not repeat the same losses.
     private_link_count: AtomicUsize,
     counters: Vec<NodeCounters>,
@@ -247,6 +249,10 @@ impl Network {
                 uplinks.insert(node.site.clone(), shared);
             }
         }
+        let create_hub_link = |index| {
+            let link_id = 2 * nodes.len() + index;
+            Bottleneck::new(profile.hub_link, profile.hub_link.up_rate, link_id)
+        };
         let local_nodes = nodes.iter().enumerate().filter(|(_, node)| node.is_local);
         let side_indexes = vec![0; nodes.len()];
         let connection_limit = compute_connection_limit(nodes.len());
@@ -260,6 +266,7 @@ impl Network {
             private_link_count: AtomicUsize::new(0),
             profile,
             uplinks,
+            hub_links: (0..nodes.len()).map(create_hub_link).collect(),
             counters: nodes.iter().map(|_| NodeCounters::default()).collect(),
             disconnections: watch::Sender::new(side_indexes.clone()),
             conditions: watch::Sender::new(Conditions {
@@ -284,14 +291,12 @@ impl Network {
 
     fn build_route(&self, source: usize, target: usize) -> Route {
         let (source_site, target_site) = (&self.nodes[source].site, &self.nodes[target].site);
-        let create_private = |shape: LinkShape| {
-            let link_id = self.private_link_count.fetch_add(1, Ordering::Relaxed);
-            vec![Bottleneck::new(shape, shape.up_rate, link_id)]
-        };
         let bottlenecks = match (self.uplinks.get(source_site), self.uplinks.get(target_site)) {
-            (None, None) => create_private(self.profile.hub_link),
+            (None, None) => vec![self.hub_links[source].clone()],
             _ if self.profile.is_same_lan(source_site, target_site) => {
-                create_private(self.profile.site_link)
+                let shape = self.profile.site_link;
+                let link_id = self.private_link_count.fetch_add(1, Ordering::Relaxed);
+                vec![Bottleneck::new(shape, shape.up_rate, link_id)]
             }
             (from, to) => {
                 let up = from.map(|uplink| uplink.up.clone());

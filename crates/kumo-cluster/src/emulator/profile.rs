@@ -79,7 +79,7 @@ pub struct LinkProfile {
     pub camp_uplink: LinkShape,
     /// The uplink that all devices of a truck share.
     pub truck_uplink: LinkShape,
-    /// Each connection between two hubs.
+    /// All connections from one hub to the other hubs, together.
     pub hub_link: LinkShape,
     /// Each connection inside a camp or truck.
     pub site_link: LinkShape,
@@ -113,7 +113,7 @@ pub enum ProfileName {
     /// Unshaped.
     #[default]
     Lan,
-    /// VSAT uplinks of 600 ms, 2 Mbit/s down, 512 kbit/s up and 1% loss; hub links of 100 ms and 100 Mbit/s;
+    /// VSAT uplinks of 600 ms, 2 Mbit/s down, 512 kbit/s up and 1% loss; hubs 100 ms apart, each sending the others 100 Mbit/s in total;
     /// site links of 2 ms and 100 Mbit/s.
     Field,
     /// Like `field`, with uplinks of 1,100 ms, 256 kbit/s each way and 1% loss.
@@ -135,7 +135,7 @@ pub struct LinkArgs {
     /// Overrides for the uplinks of trucks, applied after --uplink.
     #[arg(long, value_name = "OVERRIDES")]
     pub truck_link: Option<LinkOverride>,
-    /// Overrides for the links between hubs.
+    /// Overrides for the links between hubs. A rate limits what one hub sends to all others together.
     #[arg(long, value_name = "OVERRIDES")]
     pub hub_link: Option<LinkOverride>,
     /// Overrides for the links inside a camp or truck.

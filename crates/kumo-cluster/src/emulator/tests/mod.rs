@@ -180,3 +180,26 @@ async fn devices_of_a_camp_share_the_uplink_rate_and_delay() {
     // 200,000 bytes at 500,000 bytes per second, and half of the round trip.
     assert!(start.elapsed() >= Duration::from_millis(500));
 }
+
+#[test]
+fn a_hub_shares_one_rate_among_its_links_to_all_other_hubs() {
+    let create_endpoint = |index: u8| Endpoint {
+        site: crate::names::format_hub_name(index.into()),
+        listen_address: SocketAddr::from(([127, 0, 0, index], 1)),
+        proxy_address: None,
+        is_local: true,
+    };
+    let args = LinkArgs {
+        links: ProfileName::Field,
+        ..LinkArgs::default()
+    };
+    let network = Network::new((0..3).map(create_endpoint).collect(), args.build_profile());
+    let start = Instant::now();
+    let send_100_megabits = |(source, target)| {
+        let end = network
+            .build_route(source, target)
+            .reserve(start, 12_500_000);
+        (end - start).as_secs()
+    };
+    assert_eq!([(0, 1), (0, 2), (1, 2)].map(send_100_megabits), [1, 2, 1]);
+}
