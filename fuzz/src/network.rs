@@ -38,6 +38,7 @@ pub const STORAGE_CONFIG: StorageConfig = StorageConfig {
     history_segment_bytes: 4096,
     history_segment_checkpoints: 4,
     tail_memory_bytes: 1024,
+    block_cache_bytes: 24 << 20,
 };
 const MAX_ROUNDS_PER_INSTANT: usize = 5000;
 const CONVERGENCE_TIMEOUT_SECONDS: u32 = 300;

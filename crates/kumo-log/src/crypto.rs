@@ -3,6 +3,7 @@
 use ed25519_dalek::{Signer, SigningKey, VerifyingKey};
 use serde::{Deserialize, Serialize};
 
+use crate::work::{WorkKind, record_work};
 use crate::{DatabaseId, Hash, id::implement_hex};
 
 /// The purpose of a signature. A signature is valid in one domain of one database only.
@@ -59,6 +60,7 @@ impl PublicKey {
         message: &[u8],
         signature: &Signature,
     ) -> bool {
+        record_work(WorkKind::Verification, 1);
         let digest = domain.hash_message(database, message);
         let signature = ed25519_dalek::Signature::from_bytes(&signature.to_bytes());
         VerifyingKey::from_bytes(&self.0)
@@ -78,6 +80,7 @@ pub fn verify_confirmer_signatures(
     message: &[u8],
     signers: &[(PublicKey, Signature)],
 ) -> bool {
+    record_work(WorkKind::Verification, signers.len().div_ceil(2));
     let digest = domain.hash_message(database, message);
     let parse = |(key, signature): &(PublicKey, Signature)| {
         let key = VerifyingKey::from_bytes(&key.0).ok()?;
@@ -137,6 +140,7 @@ impl Keypair {
 
     /// Signs `message` for `domain` of `database`.
     pub fn sign(&self, domain: Domain, database: &DatabaseId, message: &[u8]) -> Signature {
+        record_work(WorkKind::Signature, 1);
         Signature::from_bytes(
             self.0
                 .sign(&domain.hash_message(database, message).0)

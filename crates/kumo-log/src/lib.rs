@@ -17,6 +17,7 @@ mod request;
 mod run;
 mod run_signature;
 mod slice;
+pub mod work;
 
 pub use codec::DecodeError;
 pub use crypto::{Domain, Keypair, PublicKey, Signature, verify_confirmer_signatures};

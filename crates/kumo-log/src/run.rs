@@ -2,6 +2,7 @@
 
 use sha2::{Digest, Sha256};
 
+use crate::work::{WorkKind, record_work};
 use crate::{
     DatabaseId, Entries, Hash, Head, Keypair, LogHeader, LogId, RunSignature, SignedHead, Slice,
     TermId,
@@ -15,6 +16,7 @@ const TARGET_RUN_BYTES: usize = 64 << 10;
 
 /// Returns the chain hash after appending `entries` to a log whose chain hash is `hash`.
 pub fn extend_chain(hash: Hash, entries: &Entries) -> Hash {
+    record_work(WorkKind::HashedEntry, entries.len());
     entries.iter_bytes().fold(hash, |hash, bytes| {
         Hash(
             Sha256::new()

@@ -36,6 +36,6 @@ pub use log_tail::{LogLengths, LogSlot};
 pub use segment::{EntryLocation, SliceError, order_checkpoint, order_segment, verify_slices};
 pub use snapshot::TailSnapshot;
 pub use staged_writes::{StagedWrites, compute_sort_timestamp};
-pub use stored_batch::{BatchId, BatchLoader, LoadError};
+pub use stored_batch::{BatchId, BatchLoader, DEFAULT_BLOCK_CACHE_BYTES, LoadError};
 pub use tail::{OrderMark, OrderReader, OrderTracker, OrderedEntries, OrderedId, TailOrder};
 pub use waiver::{build_waiver_heads, iter_waived_logs};

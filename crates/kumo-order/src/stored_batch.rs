@@ -3,11 +3,12 @@
 use std::{collections::VecDeque, io, sync::Arc};
 
 use bytes::Bytes;
+use kumo_log::work::{WorkKind, record_work};
 use kumo_log::{Run, batch::Batch};
 use parking_lot::{Mutex, RwLock};
 
-/// The memory budget for decoded spilled batches.
-const CACHE_BYTES: usize = 24 << 20;
+/// The default memory budget for decoded spilled batches.
+pub const DEFAULT_BLOCK_CACHE_BYTES: usize = 24 << 20;
 /// The estimated memory of a run's record, index entry and directory, apart from its entries.
 const RUN_OVERHEAD_BYTES: usize = 320;
 /// The estimated memory of a batch's records and allocations, apart from its runs.
@@ -56,8 +57,10 @@ pub(crate) fn estimate_memory_bytes(batch: &Batch) -> usize {
 }
 
 /// Recently decoded spilled batches, the most recent first.
-#[derive(Default)]
-pub(crate) struct BatchCache(Mutex<VecDeque<CachedBatch>>);
+pub(crate) struct BatchCache {
+    batches: Mutex<VecDeque<CachedBatch>>,
+    max_bytes: usize,
+}
 
 struct CachedBatch {
     id: BatchId,
@@ -66,8 +69,13 @@ struct CachedBatch {
 }
 
 impl BatchCache {
+    pub fn new(max_bytes: usize) -> Arc<Self> {
+        let batches = Mutex::default();
+        Arc::new(Self { batches, max_bytes })
+    }
+
     fn find(&self, id: BatchId) -> Option<Arc<Batch>> {
-        let mut batches = self.0.lock();
+        let mut batches = self.batches.lock();
         let index = batches.iter().position(|cached| cached.id == id)?;
         if index > 0 {
             let cached = batches.remove(index)?;
@@ -78,7 +86,7 @@ impl BatchCache {
 
     fn insert(&self, id: BatchId, batch: Arc<Batch>) {
         let memory_bytes = estimate_memory_bytes(&batch);
-        let mut batches = self.0.lock();
+        let mut batches = self.batches.lock();
         batches.retain(|cached| cached.id != id);
         batches.push_front(CachedBatch {
             id,
@@ -87,7 +95,7 @@ impl BatchCache {
         });
         let mut total_bytes: usize = batches.iter().map(|cached| cached.memory_bytes).sum();
         // Two batches always stay, since a segment often spans the boundary between two.
-        while total_bytes > CACHE_BYTES && batches.len() > 2 {
+        while total_bytes > self.max_bytes && batches.len() > 2 {
             total_bytes -= batches.pop_back().map_or(0, |cached| cached.memory_bytes);
         }
     }
@@ -159,6 +167,7 @@ impl StoredBatch {
                 if let Some(batch) = cache.find(self.id) {
                     return get_run(&batch);
                 }
+                record_work(WorkKind::DecodedBlock, 1);
                 let batch = Batch::decode(self.load_bytes()?);
                 let batch = Arc::new(batch.map_err(|error| self.build_error(error))?);
                 cache.insert(self.id, batch.clone());
@@ -183,7 +192,7 @@ impl StoredBatch {
 impl Drop for StoredBatch {
     fn drop(&mut self) {
         if let BatchContent::Spilled { cache, .. } = self.content.get_mut() {
-            cache.0.lock().retain(|cached| cached.id != self.id);
+            cache.batches.lock().retain(|cached| cached.id != self.id);
         }
     }
 }

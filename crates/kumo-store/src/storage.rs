@@ -48,6 +48,8 @@ pub struct StorageConfig {
     pub history_segment_checkpoints: u64,
     /// The bytes of unconfirmed batches above which the oldest are read from the WAL on demand.
     pub tail_memory_bytes: usize,
+    /// The memory for the decoded copies of those.
+    pub block_cache_bytes: usize,
 }
 
 impl Default for StorageConfig {
@@ -57,6 +59,7 @@ impl Default for StorageConfig {
             history_segment_bytes: 4 << 20,
             history_segment_checkpoints: 4096,
             tail_memory_bytes: 32 << 20,
+            block_cache_bytes: kumo_order::DEFAULT_BLOCK_CACHE_BYTES,
         }
     }
 }
@@ -75,6 +78,7 @@ pub struct Storage {
     /// Present if there is a chain.
     tail: Option<Tail>,
     tail_memory_bytes: usize,
+    block_cache_bytes: usize,
     report: RecoveryReport,
     synced_end: Arc<Mutex<SyncedEndFile>>,
     mirror: MirrorState,
@@ -142,11 +146,14 @@ impl Storage {
             Err(error) => tracing::warn!("cannot rebuild a checkpoint from the WAL: {error}"),
             Ok(()) => {}
         }
-        let tail = history.chain().map(|chain| Tail::restore(chain, &mut wal));
+        let tail = history
+            .chain()
+            .map(|chain| Tail::restore(chain, &mut wal, config.block_cache_bytes));
         let mut storage = Self {
             file_system,
             tail: tail.transpose()?,
             tail_memory_bytes: config.tail_memory_bytes,
+            block_cache_bytes: config.block_cache_bytes,
             wal,
             history,
             mirror: MirrorState::new(
@@ -221,7 +228,7 @@ impl Storage {
         self.put_record(GENESIS_KEY, bytes)?;
         self.apply_change(|storage| {
             storage.history.restart_at(chain.clone())?;
-            let tail = Tail::restore(&chain, &mut storage.wal);
+            let tail = Tail::restore(&chain, &mut storage.wal, storage.block_cache_bytes);
             storage.tail = Some(tail.map_err(StoreError::into_stopped)?);
             Ok(())
         })

@@ -103,9 +103,13 @@ impl BatchLoader for BlockLoader {
 
 impl Tail {
     /// Builds the graph from the WAL. It decodes neither blocks nor confirmed batches.
-    pub fn restore(chain: &ChainState, wal: &mut Wal) -> Result<Self, StoreError> {
+    pub fn restore(
+        chain: &ChainState,
+        wal: &mut Wal,
+        block_cache_bytes: usize,
+    ) -> Result<Self, StoreError> {
         let mut tail = Self {
-            graph: Graph::new(chain),
+            graph: Graph::with_block_cache(chain, block_cache_bytes),
             birth_counts: BTreeMap::new(),
             detached_runs: BTreeMap::new(),
             detached_writers: BTreeMap::new(),

@@ -13,6 +13,7 @@ mod subjects;
 
 use kumo_log::batch::{MAX_BATCH_BYTES, MAX_BATCH_RUNS, split_runs};
 use kumo_log::codec::{check_limit, decode_zigzag, encode_zigzag};
+use kumo_log::work::{WorkKind, record_work};
 use kumo_log::{DatabaseId, DecodeError, EntriesBuilder, EntryFields, Payload, Run, Slice};
 
 use crate::model::{Costs, Domain, Model, Part, Predictor};
@@ -61,6 +62,7 @@ impl EntryEncoder {
     }
 
     fn encode_message(&mut self, slices: &[Slice], runs: Option<&[Run]>) -> Vec<u8> {
+        record_modeled_entries(slices);
         let codec = &mut self.0;
         codec.model.start_encoding();
         codec
@@ -123,9 +125,15 @@ impl EntryDecoder {
                 start: header.start,
                 entries: builder.finish(),
             });
-        let slices = slices.collect();
+        let slices: Vec<_> = slices.collect();
+        record_modeled_entries(&slices);
         Ok((batch, slices))
     }
+}
+
+fn record_modeled_entries(slices: &[Slice]) {
+    let entry_count = slices.iter().map(|slice| slice.entries.len()).sum();
+    record_work(WorkKind::ModeledEntry, entry_count);
 }
 
 /// A batch as far as it is coded. An encoder leaves the builders empty.

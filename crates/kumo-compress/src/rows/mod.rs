@@ -8,6 +8,7 @@ mod values;
 
 use kumo_log::DecodeError;
 use kumo_log::codec::check_limit;
+use kumo_log::work::{WorkKind, record_work};
 
 use crate::model::{Alphabet, Contexts, Costs, Domain, Model, Part, ValueList, hash_parts};
 use activity::{ActivityModel, count_events};
@@ -84,6 +85,7 @@ impl RowEncoder {
             "{} rows of {byte_count} bytes exceed the limits of a piece",
             rows.len()
         );
+        record_work(WorkKind::ModeledRow, rows.len());
         let (mut remaining, mut inserted_rows) = (rows.iter().copied().peekable(), Vec::new());
         let find_new_value = |&(key, _): &Row<'_>| {
             inserted_rows.extend(std::iter::from_fn(|| remaining.next_if(|row| row.0 < key)));
@@ -135,6 +137,7 @@ impl RowDecoder {
             inserted_rows.try_for_each(|row| append_row(&mut rows, row))?;
         }
         codec.model.finish_decoding()?;
+        record_work(WorkKind::ModeledRow, rows.len());
         Ok(rows)
     }
 }

@@ -3,6 +3,7 @@
 use super::MAX_PACK_BYTES;
 use super::chunks::{Compression, Content, read_stream};
 use super::columns::{read_columns, write_columns};
+use crate::work::{WorkKind, record_work};
 use crate::{
     DecodeError, EntriesBuilder, Entry, LogId, Slice,
     codec::{check_limit, read_byte, read_varint, write_varint},
@@ -42,6 +43,7 @@ pub(crate) fn encode_body(slices: &[Slice], content: &mut Content) {
         byte_count <= MAX_PACK_BYTES,
         "{byte_count} entry bytes exceed MAX_PACK_BYTES"
     );
+    record_work(WorkKind::EncodedEntry, entry_count);
     write_varint(&mut content.bytes, byte_count as u64);
     let start = content.bytes.len();
     if entry_count >= MIN_COLUMN_ENTRIES {
@@ -72,6 +74,7 @@ pub(crate) fn decode_body(
     let entry_count = (bounds.iter()).fold(0, |sum, bounds| bounds.entry_count.saturating_add(sum));
     let entry_count = check_limit("entry_count", entry_count, max_entry_count)?;
     let byte_count = check_limit("entry_bytes", read_varint(input)?, MAX_PACK_BYTES)?;
+    record_work(WorkKind::DecodedEntry, entry_count);
     let builder = match read_byte(input)? {
         ROW_LAYOUT => read_rows(input, entry_count, byte_count)?,
         COLUMN_LAYOUT => read_columns(input, bounds, entry_count, byte_count)?,

@@ -90,6 +90,11 @@ pub struct Graph {
 impl Graph {
     /// A graph with no unconfirmed entry.
     pub fn new(chain: &ChainState) -> Self {
+        Self::with_block_cache(chain, crate::DEFAULT_BLOCK_CACHE_BYTES)
+    }
+
+    /// Like [`Self::new`], with a budget of `cache_bytes` for decoded spilled batches.
+    pub fn with_block_cache(chain: &ChainState, cache_bytes: usize) -> Self {
         Self {
             state: TailSnapshot::empty(chain),
             active_logs: BTreeMap::new(),
@@ -103,7 +108,7 @@ impl Graph {
             memory_batch_ids: BTreeSet::new(),
             memory_bytes: 0,
             released_batch_ids: Vec::new(),
-            cache: Arc::default(),
+            cache: BatchCache::new(cache_bytes),
             anchor_sequence: AnchorSequence::default(),
             recent_transfers: VecDeque::new(),
         }

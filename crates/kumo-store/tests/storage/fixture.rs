@@ -19,6 +19,7 @@ pub const SMALL_CONFIG: StorageConfig = StorageConfig {
     history_segment_bytes: 1 << 20,
     history_segment_checkpoints: 5,
     tail_memory_bytes: 2000,
+    block_cache_bytes: 24 << 20,
 };
 
 pub struct Fixture {

@@ -50,7 +50,7 @@ use liveness::{Liveness, MAX_HEARTBEAT_INTERVAL};
 use outbox::Outbox;
 use path_hint::PathMeter;
 use read::Reader;
-use window::Window;
+pub use window::Window;
 use write::Writer;
 
 /// One event that postpones the deadline by more than this replaces the timer, which saves a quiet link a

@@ -35,11 +35,12 @@ struct Ping {
     is_window_limited: bool,
 }
 
-/// The send window of one connection.
+/// The send window of one TCP connection. It does no I/O, so the simulator runs it too.
 #[derive(Debug, Default)]
-pub(super) struct Window {
+pub struct Window {
+    /// Whether both ends are confirmers.
     pub is_mesh: bool,
-    pub hint: PathHint,
+    pub(super) hint: PathHint,
     sent_count: u64,
     pinged_count: u64,
     acknowledged_count: u64,
@@ -117,6 +118,7 @@ impl Window {
         self.sent_count - self.pinged_count >= self.compute_size() / PINGS_PER_WINDOW
     }
 
+    /// Records a ping that follows the bytes sent so far.
     pub fn record_ping(&mut self, now: Duration) {
         self.pinged_count = self.sent_count;
         self.pings.push_back(Ping {
@@ -127,7 +129,7 @@ impl Window {
         });
     }
 
-    pub fn unanswered_ping_count(&self) -> usize {
+    pub(super) fn unanswered_ping_count(&self) -> usize {
         self.pings.len()
     }
 
