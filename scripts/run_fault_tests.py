@@ -28,10 +28,11 @@ RUNS: dict[str, list[tuple[list[str], int]]] = {
 def check_case(state: str, case: str, binary: Path) -> bool:
     """Returns whether `case`, a script's name and its flags, behaves as its `state` says."""
     name, *case_flags = case.split()
-    script = [sys.executable, "-B", str(ROOT / f"{name}.py"), *case_flags]
+    script = [sys.executable, "-B", "-m", f"fault_tests.{name.replace('/', '.')}", *case_flags]
     for flags, expected_code in RUNS[state]:
         result = subprocess.run(
             [*NAMESPACE_COMMAND, "timeout", str(TIMEOUT_SECONDS), *script, *flags],
+            cwd=REPOSITORY,
             env={**os.environ, "KUMO_BINARY": str(binary), "KUMO_REPOSITORY": str(REPOSITORY)},
             stdin=subprocess.DEVNULL,
             capture_output=True,
@@ -49,17 +50,28 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("binary", type=Path, help="the kumo program")
     parser.add_argument("--all", action="store_true", help="also run the `extended` cases")
+    parser.add_argument(
+        "prefixes",
+        nargs="*",
+        help="run the default and extended cases that start with one of these",
+    )
     arguments = parser.parse_args()
     binary = arguments.binary.resolve()
     suites = tomllib.loads((ROOT / "cases.toml").read_text())
     cases = [
         (state, case)
-        for suite in (["extended", "default"] if arguments.all else ["default"])
+        for suite in (
+            ["extended", "default"] if arguments.all or arguments.prefixes else ["default"]
+        )
         for state, names in suites[suite].items()
         for case in names
     ]
     if len(cases) < MIN_CASE_COUNT:
         sys.exit(f"cases.toml has {len(cases)} cases to run; expected at least {MIN_CASE_COUNT}")
+    if arguments.prefixes:
+        cases = [case for case in cases if case[1].startswith(tuple(arguments.prefixes))]
+        if not cases:
+            sys.exit(f"no case starts with one of {arguments.prefixes}")
     with ThreadPoolExecutor(max(1, (os.cpu_count() or 1) // 4)) as executor:
         passed_count = sum(executor.map(lambda case: check_case(case[0], case[1], binary), cases))
     failed_count = len(cases) - passed_count

@@ -16,9 +16,9 @@ from pathlib import Path
 sys.dont_write_bytecode = True
 import itertools
 
-import record_labels as labels
-from record_escrow_check import EscrowChecker
-from record_model import (
+from fault_tests.promise_check import record_labels as labels
+from fault_tests.promise_check.record_escrow_check import EscrowChecker
+from fault_tests.promise_check.record_model import (
     ACKNOWLEDGEMENT_NOTE,
     SHARE_REQUEST_NOTE,
     Ledger,
@@ -28,7 +28,7 @@ from record_model import (
     order_segment,
     order_tail,
 )
-from record_stock_check import StockChecker
+from fault_tests.promise_check.record_stock_check import StockChecker
 
 encode_canonical = json.JSONEncoder(sort_keys=True, separators=(",", ":")).encode
 
@@ -2119,7 +2119,7 @@ def check_directory(directory):
 
 if __name__ == "__main__":
     if "--self-test" in sys.argv:
-        from record_self_test import run_self_test
+        from fault_tests.promise_check.record_self_test import run_self_test
 
         sys.exit(run_self_test(Path(sys.argv[1])))
     sys.exit(int(check_directory(Path(sys.argv[1]))))

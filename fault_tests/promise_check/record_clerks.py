@@ -7,8 +7,15 @@ import random
 import time
 from urllib.parse import quote
 
-from record_escrow import Stores
-from record_load import Connection, get_time, retry_after_losses, shorten_id, sleep_while_running, write_until_answered
+from fault_tests.promise_check.record_escrow import Stores
+from fault_tests.promise_check.record_load import (
+    Connection,
+    get_time,
+    retry_after_losses,
+    shorten_id,
+    sleep_while_running,
+    write_until_answered,
+)
 
 ALL_TIMES = "from=2000-01-01T00:00:00Z&to=2100-01-01T00:00:00Z"
 

@@ -4,8 +4,8 @@ import asyncio
 import collections
 import random
 
-from record_load import Connection, get_time, sleep_while_running, write_until_answered
-from record_sites import STORES, set_sites
+from fault_tests.promise_check.record_load import Connection, get_time, sleep_while_running, write_until_answered
+from fault_tests.promise_check.record_sites import STORES, set_sites
 
 PROTECTED_ITEM, CONTROL_ITEM = "protected", "unprotected"
 SHARE_TIMEOUT_SECONDS = 60

@@ -2,8 +2,8 @@
 
 import collections
 
-import record_labels as labels
-from record_model import list_dependencies
+from fault_tests.promise_check import record_labels as labels
+from fault_tests.promise_check.record_model import list_dependencies
 
 
 class EscrowChecker:

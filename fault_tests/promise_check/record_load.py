@@ -19,7 +19,7 @@ import traceback
 import zlib
 from urllib.parse import quote
 
-from record_support import Cluster, generate_public_key
+from fault_tests.promise_check.record_support import Cluster, generate_public_key
 
 encode_canonical = json.JSONEncoder(sort_keys=True, separators=(",", ":")).encode
 encode_compact = json.JSONEncoder(separators=(",", ":")).encode
@@ -1476,7 +1476,7 @@ def run_client_process(cluster, options, shared, role):
     async def run_tasks():
         nodes = cluster.nodes
         if role == "faults":
-            from record_operator import Operator
+            from fault_tests.promise_check.record_operator import Operator
 
             injector = FaultInjector(recorder)
             tasks = (
@@ -1494,11 +1494,11 @@ def run_client_process(cluster, options, shared, role):
                 follow_events(recorder, f"roaming{index}", nodes) for index in range(2)
             ]
         elif role == "clerks":
-            from record_clerks import list_clerk_tasks
+            from fault_tests.promise_check.record_clerks import list_clerk_tasks
 
             tasks = list_clerk_tasks(recorder)
         elif role == "auditors":
-            from record_clerks import list_auditor_tasks
+            from fault_tests.promise_check.record_clerks import list_auditor_tasks
 
             tasks = list_auditor_tasks(recorder)
         elif role == "lists":
@@ -1570,7 +1570,7 @@ def restore_roles(recorder):
 
 def wait_for_convergence(recorder, result):
     """Waits up to 120 s for equal digests, and follows the statuses' advice to waive logs."""
-    from record_operator import AdviceFollower, list_advised_waivers
+    from fault_tests.promise_check.record_operator import AdviceFollower, list_advised_waivers
 
     cluster, start, follower = recorder.cluster, get_time(), AdviceFollower(recorder, 3)
     deadline = start + 120
@@ -1653,7 +1653,7 @@ def hash_node(node, length, output_directory):
 
 
 def read_final_state(recorder, result):
-    from record_clerks import audit_final_state
+    from fault_tests.promise_check.record_clerks import audit_final_state
 
     cluster = recorder.cluster
     asyncio.run(audit_final_state(recorder))
@@ -1667,8 +1667,8 @@ def read_final_state(recorder, result):
 
 def prepare_members(recorder):
     """Limits devices to sites, and shortens the generations of logs."""
-    from record_operator import shorten_generations
-    from record_sites import STORES, set_sites
+    from fault_tests.promise_check.record_operator import shorten_generations
+    from fault_tests.promise_check.record_sites import STORES, set_sites
 
     cluster, options, devices = recorder.cluster, recorder.options, recorder.cluster.devices
     cluster.replaceable_devices = [devices[0], devices[3]] * (

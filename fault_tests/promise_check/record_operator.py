@@ -6,15 +6,16 @@ import os
 import random
 import re
 import shutil
-import sys
-from pathlib import Path
 
-from record_load import Connection, change_members, get_time, sleep_while_running, write_until_answered
-from record_sites import STORES, set_sites
-
-sys.path.append(str(Path(__file__).resolve().parent.parent / "aged"))
-
-from aged_support import encode_varint, sign_first_run
+from fault_tests.harness.aged_support import encode_varint, sign_first_run
+from fault_tests.promise_check.record_load import (
+    Connection,
+    change_members,
+    get_time,
+    sleep_while_running,
+    write_until_answered,
+)
+from fault_tests.promise_check.record_sites import STORES, set_sites
 
 WAIVER_ADVICE = re.compile(r"kumo log waive ([0-9a-f]{32}(?: [0-9a-f]{32})*)(?: --keep ([0-9,-]+))?")
 

@@ -4,7 +4,7 @@ import copy
 import gc
 import sys
 
-from record_check import Checker, load_record
+from fault_tests.promise_check.record_check import Checker, load_record
 
 # A fault that is planted on a node which has lost data gets a label in these checks. Every other must be NEW.
 LABELLED_CHECKS = (

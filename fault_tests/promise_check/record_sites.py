@@ -2,7 +2,7 @@
 
 import random
 
-from record_load import Connection, write_until_answered
+from fault_tests.promise_check.record_load import Connection, write_until_answered
 
 STORES = ("store0", "store1", "store2")
 

@@ -4,7 +4,7 @@ import bisect
 import collections
 import itertools
 
-import record_labels as labels
+from fault_tests.promise_check import record_labels as labels
 
 INFINITY = float("inf")
 REPORT_SIGNS = {"opening": 1, "imported": 1, "received": 1, "issued": -1, "lost": -1, "disposed": -1, "adjusted": 1}

@@ -1,6 +1,6 @@
 """Records one cluster run under load and faults, and checks the record.
 
-Usage: KUMO_BINARY=path/to/kumo python3 run_record.py [--links field] [--faults ordinary|all|none|NAME,...] [--output-directory D]
+Usage: KUMO_BINARY=path/to/kumo python3 -m fault_tests.promise_check.run_record [--links field] [--faults ordinary|all|none|NAME,...] [--output-directory D]
 Exit code: 1 if a promise is broken beyond its documented limits, 0 if not, 2 on a setup error. `--control` injects no fault.
 The script runs itself in a private network namespace, and needs `unshare`, `ip` and `nft`. Run `record_check.py D --self-test` to test the checker.
 """
@@ -112,7 +112,7 @@ def main():
         flags = ["--net"] + ["--mount"] * (not options.real_disk) + ["--map-root-user"] * bool(os.geteuid())
         os.execvpe(
             "unshare",
-            ["unshare", *flags, sys.executable, *sys.argv],
+            ["unshare", *flags, *sys.orig_argv],
             os.environ | {"KUMO_RECORD_NAMESPACE": "1"},
         )
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
@@ -120,12 +120,12 @@ def main():
     options.faults = [fault for fault in options.faults if fault != "full" or not options.real_disk]
     root = Path(options.output_directory or tempfile.mkdtemp(prefix="kumo-record-")).resolve()
     try:
-        from record_load import record_run
+        from fault_tests.promise_check.record_load import record_run
 
         record_run(options, root)
         if options.record_only:
             return 0
-        from record_check import check_directory
+        from fault_tests.promise_check.record_check import check_directory
 
         return int(check_directory(root))
     except Exception:

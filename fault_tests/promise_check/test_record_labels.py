@@ -6,11 +6,11 @@ import socket
 import types
 import unittest
 
-import record_labels as labels
-from record_check import Checker, get_requested_operation
-from record_escrow_check import EscrowChecker
-from record_load import Connection
-from record_stock_check import StockChecker
+from fault_tests.promise_check import record_labels as labels
+from fault_tests.promise_check.record_check import Checker, get_requested_operation
+from fault_tests.promise_check.record_escrow_check import EscrowChecker
+from fault_tests.promise_check.record_load import Connection
+from fault_tests.promise_check.record_stock_check import StockChecker
 
 NODE, FIRST_LOG, SECOND_LOG = "device-0000", "a" * 32, "b" * 32
 

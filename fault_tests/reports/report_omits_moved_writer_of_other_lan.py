@@ -4,7 +4,7 @@ A tablet whose `--site` is not `camp-1` is limited to that site, and issues 30 t
 `camp-2`. With --control, its sites stay unchanged.
 """
 
-from reports_support import *
+from fault_tests.harness.reports_support import *
 
 
 def run_test(fleet):

@@ -4,7 +4,7 @@ A tablet issues 30 offline, and an admin removes it. Both run release 0.1.0, whi
 is upgraded afterwards. Needs KUMO_BINARY_25C4FD6. `--control` runs the present release from the start.
 """
 
-from reports_support import *
+from fault_tests.harness.reports_support import *
 
 
 def run_test(fleet):

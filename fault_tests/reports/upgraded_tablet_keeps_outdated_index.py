@@ -4,7 +4,7 @@ It is upgraded before its hub, and keeps its cards meanwhile. Needs KUMO_BINARY_
 release from the start.
 """
 
-from reports_support import *
+from fault_tests.harness.reports_support import *
 
 SNAPSHOT_INTERVAL = 65536
 

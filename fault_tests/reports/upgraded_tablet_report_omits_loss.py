@@ -3,7 +3,7 @@
 Needs KUMO_BINARY_2DEE6307. `--control` runs the tablet with the present release from the start.
 """
 
-from reports_support import *
+from fault_tests.harness.reports_support import *
 
 
 def run_test(fleet):

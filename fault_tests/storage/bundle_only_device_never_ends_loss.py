@@ -4,7 +4,7 @@ The device is wiped, and gets its view from a bundle. A new lot arrives, all of 
 bundles and `kumo storage acknowledge-loss` follow. With --control, the device has a link to the hub for a moment.
 """
 
-from storage_support import *
+from fault_tests.harness.storage_support import *
 
 
 def exchange_bundles(root, hub, device):

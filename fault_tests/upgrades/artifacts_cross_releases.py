@@ -3,11 +3,8 @@
 `--control` changes nothing. Exit codes: 0 if all holds, 1 on a violation, 2 for a setup error.
 """
 
-from upgrades_support import *
-
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "rechecks"))
-
-from rechecks_support import start_join
+from fault_tests.harness.rechecks_support import start_join
+from fault_tests.harness.upgrades_support import *
 
 
 def export_series(fleet, node, label):

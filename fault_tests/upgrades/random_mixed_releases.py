@@ -1,6 +1,6 @@
 """Writes random operations of every type on nodes of release 0.3.0 and of this one, through the raise and several periods.
 
-Usage: KUMO_BINARY=NEW KUMO_BINARY_2DEE6307=OLD python3 random_mixed_releases.py [--seed=N] [--rules=N] [--rounds=N]
+Usage: KUMO_BINARY=NEW KUMO_BINARY_2DEE6307=OLD python3 -m fault_tests.upgrades.random_mixed_releases [--seed=N] [--rules=N] [--rounds=N]
 It checks that both releases compute equal views and lists, that confirmed outcomes never change, that each saved write is
 ordered once, that a retry saves nothing, that no guaranteed issue is rejected, and that automatic entries end.
 `--control` runs only this release. Exit codes: 0 if all holds, 1 on a violation, 2 for a setup error.
@@ -19,9 +19,8 @@ import uuid
 from pathlib import Path
 
 sys.dont_write_bytecode = True
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "promise_check"))
 
-from record_support import Cluster, run_scenario, wait_until
+from fault_tests.promise_check.record_support import Cluster, run_scenario, wait_until
 
 SITES, ITEMS, LOTS = ("camp-00", "camp-01", "depot"), ("rice", "insulin", "soap"), ("", "", "a")
 LISTS = [

@@ -1,6 +1,6 @@
 """Runs the promise check with other upgrade schedules, and leader changes during merges.
 
-Usage: KUMO_BINARY=path/to/kumo python3 record_mixed_fleet.py --upgrade-from OLD --schedule=NAME [--kill-leader] [--idle-members] [...]
+Usage: KUMO_BINARY=path/to/kumo python3 -m fault_tests.upgrades.record_mixed_fleet --upgrade-from OLD --schedule=NAME [--kill-leader] [--idle-members] [...]
 `--idle-members` enrols 70 unlimited writers that never run, so that devices must request their shares.
 The other options and the exit code are those of `promise_check/run_record.py`. The schedules:
 
@@ -13,16 +13,13 @@ The other options and the exit code are those of `promise_check/run_record.py`. 
 import asyncio
 import random
 import sys
-from pathlib import Path
 
 sys.dont_write_bytecode = True
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "promise_check"))
 
-import record_load
-import run_record
-from record_load import get_time, sleep_while_running
-from record_operator import Operator
-from record_support import generate_public_key
+from fault_tests.promise_check import record_load, run_record
+from fault_tests.promise_check.record_load import get_time, sleep_while_running
+from fault_tests.promise_check.record_operator import Operator
+from fault_tests.promise_check.record_support import generate_public_key
 
 OWN_ARGUMENTS = [text for text in sys.argv if text.startswith(("--schedule=", "--kill-leader", "--idle-members"))]
 SCHEDULE = next((text.split("=")[1] for text in OWN_ARGUMENTS if "=" in text), "long-mix")

@@ -4,7 +4,7 @@ Each device must then write offline, keep its receipts and idempotency keys, and
 `--control` upgrades the devices before the raise. Exit codes: 0 if all holds, 1 on a violation, 2 for a setup error.
 """
 
-from upgrades_support import *
+from fault_tests.harness.upgrades_support import *
 
 
 def write_keyed(node, key):

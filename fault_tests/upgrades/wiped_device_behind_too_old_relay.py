@@ -3,7 +3,7 @@
 With --returned, the relay was offline and has fast-forwarded. `--control` upgrades the relay.
 """
 
-from upgrades_support import *
+from fault_tests.harness.upgrades_support import *
 
 
 def write_load(hub, count):

@@ -16,4 +16,4 @@ A model found it in the project's records. [k37](../k37-recount-flags.md) has th
 - **What stops a row.** A receipt that its writer saw applied is only a conflict: `receipt_of_a_removed_member_is_a_conflict_and_stops_no_holder`.
   An issue within the removed member's share could leave the other holders running if no count has followed it. That was rejected on paper:
   the balance would omit a known issue, so their deficit would be too small after any further loss.
-- **Expected failure.** `fault_tests/rights/removed_key_stops_protected_row.py` shows what remains.
+- **Expected failure.** `fault_tests/escrow/removed_key_stops_protected_row.py` shows what remains.

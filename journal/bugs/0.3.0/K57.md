@@ -16,4 +16,4 @@
 - **Failed attempt for an only hub:** The same code, without the exception for hubs. The hub saved a write, but served no reads, and its chain fell from 17 checkpoints to 0. No other node need have
   those, whereas a backup of the gap alone restores a hub that has kept them.
 - **Wrong guess:** The view does not stop at the gap. It applies checkpoints in batches, so it can stop at any count before it.
-- **Tests:** `fault_tests/disks/damaged_checkpoint_stops_offline_writes.py`, `an_offline_device_that_must_replay_a_lost_checkpoint_writes_on_the_earlier_ones`, `known_issue_an_only_hub_that_must_replay_a_lost_checkpoint_has_no_view`
+- **Tests:** `fault_tests/storage/damaged_checkpoint_stops_offline_writes.py`, `an_offline_device_that_must_replay_a_lost_checkpoint_writes_on_the_earlier_ones`, `known_issue_an_only_hub_that_must_replay_a_lost_checkpoint_has_no_view`

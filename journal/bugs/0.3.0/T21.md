@@ -9,4 +9,4 @@ A model found it by reading the diffs. The case was a race, because the two old 
   their shares before the upgrade, after the raise, and after the truck's own upgrade. That found [upgrade1](upgrade1.md).
 - **In CI:** `an_upgraded_device_of_release_0_2_0_delivers_the_backlog_of_another_once` runs the case on the stored fixture `carried-backlog`, in about a second.
 - **Rejected:** building 2dee6307 in CI. The script runs this case only for releases up to 0.2.0. From 0.3.0 it took 148 s on a loaded machine (one run), and it kills
-  processes at fixed times under a random load, so it is not deterministic. It stays the extended case `checks/upgrade`, once per release.
+  processes at fixed times under a random load, so it is not deterministic. It stays the extended case `upgrades/check_upgrade`, once per release.

@@ -5,4 +5,4 @@
 - **Cause:** `possibly_saved` ended with the linked peers' answers.
 - **Fix:** The refusal of a key that the node issued before its last loss always has it.
 - **The two executions:** A client's key has no date. The retry of a write that only an unreachable peer has, and a new write with that key, are the same request to the same node.
-- **Test:** `fault_tests/audit/retry_of_write_at_offline_peer_is_refused.py`
+- **Test:** `fault_tests/retries/retry_of_write_at_offline_peer_is_refused.py`

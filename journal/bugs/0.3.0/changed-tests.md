@@ -164,7 +164,7 @@ It also ran the scripts that the table marks with "Ran", once each and with thei
 | Promise check: `has_flagged_rows` | It covers every site, and accepts a later count instead of the flag. | WEAKER in part, repaired: a rejected count sufficed. It must now be applied or corrected, with a planted fault. |
 | `random_damage_around_elections.py` | It no longer killed the node during its repair. | WEAKER, repaired: the kills are back. Ran. |
 | `repaired_history_flags_rows.py` | It waits 15 s for a flag, but no run had a reboot between the starts. | WEAKER in part, repaired: `--reboot` is a listed case. Ran. |
-| `cases.toml` | `trips/random_amendments` was listed and then removed, with no reason. Other cases are new or became fixed. | WEAKER, repaired: it is listed again. Ran. |
+| `cases.toml` | `decisions/random_amendments` was listed and then removed, with no reason. Other cases are new or became fixed. | WEAKER, repaired: it is listed again. Ran. |
 | Promise check: `PENDING_GRANT` | A write may get `catching_up` just before the view shows a regained writer role. | AS STRICT: the checker was wrong. Such a view could only refuse the write otherwise, and `kumo check` already had the excuse. It needs an earlier request, and the grant in the first read after 3 s. `api.md` gained its sentence with the label. |
 | Promise check: `duplicate` from a revoked key | G24 and the model accept it. | AS STRICT: the model requires rules 6 and an earlier attempt. The entry is still rejected. |
 | Promise check: `has_accepted_write`, `is_reusable` | A write of the stopped process ends no catch-up, and the recorder reuses no closed connection. | AS STRICT: both were false alarms, and have planted faults. |
@@ -213,7 +213,7 @@ That includes the previous reviewer's repairs (e8b357f1). Of 11 rows, 1 is weake
 | Promise check: `has_flagged_rows` | A later count must be applied or corrected. | STRICTER: the excuse is a subset of the old one, and has planted faults. |
 | `random_damage_around_elections.py` | It kills the node during its repair again. | STRICTER: it is the loop of ad3d473a. `cases.toml` does not list the script, so it runs only by hand. |
 | `repaired_history_flags_rows.py` | It has `--reboot`. | STRICTER: both cases are listed, and the default run is unchanged. |
-| `cases.toml` (e8b357f1) | `trips/random_amendments` is listed again. | STRICTER |
+| `cases.toml` (e8b357f1) | `decisions/random_amendments` is listed again. | STRICTER |
 | `cases.toml` (5adaf211) | Two cases of `imports` became fixed. | STRICTER: their scripts are unchanged, and no case is gone. |
 
 A model that did not write them read the last changes of the promise check. They are AS STRICT: a correction in a batch must still match its request's checksum, and

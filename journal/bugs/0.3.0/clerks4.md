@@ -6,4 +6,4 @@ A model tester found it.
 - **Cause.** The draft read only the destination's card, so it took the part for the receipt that had ended the line.
 - **Fix.** It also reads the source's card. If a return follows the last receipt, it refuses, as it does without a part.
 - **Cost.** One more card read for the amendment of a received dispatch with a code.
-- **Tests.** The tester saw the script fail: `fault_tests/clerks/amendment_after_return_books_loss.py`.
+- **Tests.** The tester saw the script fail: `fault_tests/shipments/amendment_after_return_books_loss.py`.

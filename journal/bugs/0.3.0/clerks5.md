@@ -6,4 +6,4 @@ A model tester found it.
 - **Cause.** The draft recognizes a part by the goods that remain in transit, and an early receipt has none.
 - **Open.** That node cannot decide it: a whole waybill of 35 of which 15 arrived gives the same entries. Only the dispatch tells them apart.
 - **Rejected option.** Letting the rules return the loss to transit if the dispatch is greater. A client that amends only `quantity` states a loss, also in a part, and would lose that.
-- **Tests.** An open case: `fault_tests/clerks/amended_scanned_part_books_loss.py`.
+- **Tests.** An open case: `fault_tests/shipments/amended_scanned_part_books_loss.py`.

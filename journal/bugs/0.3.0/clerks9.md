@@ -5,4 +5,4 @@
 - **Cause:** Such a count was taken for a possible retry for only 10 minutes, so that a recount could clear a flag.
 - **Fix:** For the 8 days of a movement, it is stale if it changes its row. One that finds no variance still clears a flag.
 - **Cost:** In that time, such a count under a client's key needs a second one if it finds a variance.
-- **Tests:** `a_late_retry_of_a_lost_count_flags_its_row_until_a_count_finds_no_variance`, which failed first, and `fault_tests/clerks/retried_count_overwrites_later_issue.py`.
+- **Tests:** `a_late_retry_of_a_lost_count_flags_its_row_until_a_count_finds_no_variance`, which failed first, and `fault_tests/retries/retried_count_overwrites_later_issue.py`.

@@ -16,4 +16,4 @@ A model tester found it on 2dee6307.
 - **Why that stays.** Under request version 1 an entry has only 32 or 48 bits of key and body together. Another body under a used key, and a
   new key, then leave the same entries on every node. So do a retry, and an equal write whose key has the same bits. A custom application selects
   version 2 with `get_request_version`, under a new rules version, since its confirmed outcomes must not change.
-- **Expected failure.** `fault_tests/clients/wiped_device_saves_other_body_under_rules_5.py` shows what remains.
+- **Expected failure.** `fault_tests/retries/wiped_device_saves_other_body_under_rules_5.py` shows what remains.

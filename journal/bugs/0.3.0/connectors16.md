@@ -5,4 +5,4 @@
 - **Cause:** The commands drafted again, from a view that the first attempt had changed.
 - **Fix:** `GET /v1/idempotency-keys` returns the receipts of a key. With `--idempotency-key`, both commands print that receipt if its entry has their target and figures.
 - **Cost and limits:** One new route. After a wipe the lookup finds nothing, and the command drafts again.
-- **Test:** `fault_tests/connectors/printed_retry_key_fails.py`
+- **Test:** `fault_tests/retries/printed_retry_key_fails.py`

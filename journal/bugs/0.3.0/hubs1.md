@@ -6,4 +6,4 @@ A model tester saw it once, and another model reproduced it.
 - **Cause.** Only a new request for a raise asked the hubs for their releases.
 - **Fix.** The merge stops before that checkpoint with `old_hub`, if a hub has reported older rules. A hub that has never reported does not stop it, because it may be destroyed.
 - **Cost.** The rest of the merge waits until those hubs are upgraded or removed.
-- **Test.** `fault_tests/operators/merge_raises_rules_of_old_hub.py`.
+- **Test.** `fault_tests/chain_recovery/merge_raises_rules_of_old_hub.py`.

@@ -6,4 +6,4 @@ A model tester found this remainder of [lastfixes1](lastfixes1.md).
   retries within 8 days of the wipe, the row has 90 for a shelf of 95, with no flag.
 - **Cause.** Rules 5 stored neither the first count's variance nor, after two periods, the number of counts.
 - **No fix was built.** The row equals one that had only the clean count. Flagging every such write on a counted row would remove the case, at the cost of [clerks7](clerks7.md).
-- **Test.** `fault_tests/imports/check_retry_around_raise.py ccrppw` is an expected failure.
+- **Test.** `fault_tests/retries/check_retry_around_raise.py ccrppw` is an expected failure.

@@ -9,7 +9,7 @@ and corrected the checker itself. Nobody has reviewed those corrections yet.
 it shows one new bug, and breaks the limits on time. A second bug showed in smaller records. The checker caught all 68 planted faults in the large record.
 
 - **scale1.** A `duplicate` receipt becomes `writer_revoked` if its device is demoted before the merge, although the write is applied.
-  `fault_tests/scale/duplicate_becomes_writer_revoked.py` shows it, also on release 0.3.0.
+  `fault_tests/retries/duplicate_becomes_writer_revoked.py` shows it, also on release 0.3.0.
 - **scale2.** A device that had fast-forwarded previewed a group's correction differently from 21 other nodes with the same digest: a loss of 36
   and 6 units in transit, instead of 34 and none. It did so again from its saved directory. The likely cause is that `list_missed_entries` ignores pruned history.
   It has no script, and no control.

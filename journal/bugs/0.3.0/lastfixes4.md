@@ -7,4 +7,4 @@ A model tester found it on 1b8235ea. It is what remains of [upgrades2](upgrades2
 - **Cause.** Each clock may be 150 s wrong, and the recording margin allows 180 s between two.
 - **Failed attempt.** A limit of 90 s passes the script, but stopped protected rows within four days offline ([returns1](returns1.md)).
 - **Not tried.** A second, lower limit that applies only to a movement which is recorded shortly after a count.
-- **Test.** `fault_tests/lastfixes/opposite_drifts_stay_confirmed.py` is an expected failure.
+- **Test.** `fault_tests/clocks/opposite_drifts_stay_confirmed.py` is an expected failure.

@@ -5,4 +5,4 @@
 - **Cause:** The device sent a plain credential only after an empty response. Release 0.3.0 takes the new format for a credential, and refuses it.
 - **Fix:** That refusal, whose text is the same in every release, starts the plain request.
 - **Cost:** One more request. Such an inviter keeps the bug of rechecks1.
-- **Test:** `fault_tests/merges/repeated_join_fails_through_old_inviter.py`, which failed first.
+- **Test:** `fault_tests/access/repeated_join_fails_through_old_inviter.py`, which failed first.

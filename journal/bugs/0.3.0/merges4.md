@@ -16,4 +16,4 @@
   so it counts twice only if the client repeats a request that was answered. `known_issue_a_retried_claim_whose_goods_have_left_counts_twice_after_a_recount` shows it.
 - **Tests:** `a_retry_after_the_recount_of_a_flagged_row_flags_it_again`, `a_recount_without_a_variance_ends_the_flags_of_protected_claims`,
   `a_retry_flags_a_row_that_was_counted_again_after_the_loss`, `retries_that_cancel_in_a_variance_flag_their_row`, and
-  `fault_tests/merges/retry_after_recount_repeats_issue.py`, also with `--recount` and `--slow-clock`. All failed first.
+  `fault_tests/retries/retry_after_recount_repeats_issue.py`, also with `--recount` and `--slow-clock`. All failed first.

@@ -6,4 +6,4 @@
 - **Fix:** A step of a hub's clock counts with any number of hubs. That also covers a clock that is set after the second hub is added.
 - **Cost:** With several hubs, a date before a hub's step now flags a counted row too, until the leader has ordered its entries. So does one before a device's change to a hub with another time.
   After a hub's clock was ahead, that lasts until the time which it had shown.
-- **Test:** `fault_tests/merges/added_hub_forgets_clock_step.py`, which failed first.
+- **Test:** `fault_tests/clocks/added_hub_forgets_clock_step.py`, which failed first.

@@ -8,4 +8,4 @@ A model tester found it on dbf69b5f.
 - **Options, judged by reading; none was built.** The rules see only the entry's writer, so they cannot ask whether the key was enrolled meanwhile.
   `member add` could write the present limit for the key, as a second join does, but every enrolment would then need the `writer` role and a ledger entry.
   A retraction by the inviter can lift a valid limit ([rechecks1](rechecks1.md)).
-- **Test.** `fault_tests/operators/failed_join_limits_added_member.py` is an expected failure.
+- **Test.** `fault_tests/access/failed_join_limits_added_member.py` is an expected failure.

@@ -6,4 +6,4 @@ A model tester found it, in the fix of [shares1](shares1.md).
 - **Cause.** An only hub dropped a stored protection only after a detected loss, and a restored image looks like a reboot.
 - **Fix.** The operator's acceptance of the loss drops it too. Until then, the status names the item and that command.
 - **Tests.** `an_only_hub_refuses_an_item_whose_protection_it_has_lost_until_the_operator_accepts_that`, which failed first, and
-  `fault_tests/operators/restored_only_hub_refuses_unprotected_item.py`.
+  `fault_tests/escrow/restored_only_hub_refuses_unprotected_item.py`.

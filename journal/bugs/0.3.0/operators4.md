@@ -7,4 +7,4 @@ A model tester found it. Release 0.3.0 has it too.
 - **Fix.** A hub that has caught up with a majority, and still has a shorter chain than it has held, keeps asking.
 - **Rejected.** Serving reads at once. The hub would show fewer confirmed entries than before, without its operator's word.
 - **A wrong guess.** The first condition was the end of the pending loss, which that hub did not reach.
-- **Tests.** `the_last_restored_hub_asks_for_trust_disk_while_it_refuses_reads`, which failed first, and `fault_tests/operators/last_restored_hub_refuses_reads.py`.
+- **Tests.** `the_last_restored_hub_asks_for_trust_disk_while_it_refuses_reads`, which failed first, and `fault_tests/backups/last_restored_hub_refuses_reads.py`.

@@ -8,4 +8,4 @@ A model tester found it. It needs data loss on a majority of the hubs. Release 0
   or the chain has another term at its former end. The record `T` has that term.
 - **Rejected.** The barrier alone misses hubs that confirm a longer chain while the damaged one is down. Treating all lost checkpoints as a restore would flag rows after every ordinary repair.
 - **Cost.** One WAL record for each term. If the WAL is damaged too, or 0.3.0 last ran on the disk, the term at the former end is unknown, so a longer chain can go unnoticed.
-- **Tests.** `fault_tests/operators/last_damaged_hub_spends_stock_twice.py` and `replaced_checkpoints_spend_stock_twice.py`. The second one's control requires no flag after a repair.
+- **Tests.** `fault_tests/escrow/last_damaged_hub_spends_stock_twice.py` and `replaced_checkpoints_spend_stock_twice.py`. The second one's control requires no flag after a repair.

@@ -8,4 +8,4 @@ A model tester found it. Release 0.3.0 has it too.
 - **A second cause.** One run in five with three hubs still failed. An attested write also depended on a lost entry, and a waiver released only entries with a term of this chain.
   It now releases attested ones too.
 - **Cost.** At most one empty entry of each such hub for each lost checkpoint.
-- **Test.** `fault_tests/operators/trusted_hubs_confirm_no_own_write.py`, also with `--three-hubs` and `--lost-dependency`.
+- **Test.** `fault_tests/chain_recovery/trusted_hubs_confirm_no_own_write.py`, also with `--three-hubs` and `--lost-dependency`.

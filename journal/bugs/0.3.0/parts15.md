@@ -7,4 +7,4 @@ A model tester found it.
 - **Fix.** A dispatch marks the receipt row of its `waybill`. An early receipt under that name flags its row in either order, until it is matched or reversed. The row has both receipts until then.
 - **Cost.** Each dispatch with a `waybill` leaves one more row of about 11 bytes for two periods.
 - **Rejected option.** Counting the receipt under both names: weekly paper numbers would be refused as repetitions.
-- **Tests.** `early_receipt_that_is_named_by_the_waybill_of_a_received_shipment_flags_its_row`. The tester saw the script fail: `fault_tests/parts/unlisted_waybill_counts_twice_after_merge.py`.
+- **Tests.** `early_receipt_that_is_named_by_the_waybill_of_a_received_shipment_flags_its_row`. The tester saw the script fail: `fault_tests/shipments/unlisted_waybill_counts_twice_after_merge.py`.

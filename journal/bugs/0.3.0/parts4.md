@@ -5,4 +5,4 @@ A model tester found it.
 - **How it showed.** A loss and an early receipt of 10 stayed, with no flag.
 - **Cause.** The reversal of a receipt deleted the line's whole record.
 - **Fix.** It keeps the dispatch's amendments.
-- **Tests.** `receipt_that_replaces_a_reversed_one_follows_a_reduced_dispatch` failed first. `fault_tests/parts/second_receipt_misses_reduced_dispatch.py`.
+- **Tests.** `receipt_that_replaces_a_reversed_one_follows_a_reduced_dispatch` failed first. `fault_tests/shipments/second_receipt_misses_reduced_dispatch.py`.

@@ -8,7 +8,7 @@ A model tester found it on 9143f610.
   such an issue flags its row. Moving the offline tablet to south before its removal has the same effect.
 - **Cause.** `discard_foreign_causes` in `crates/kumo-ledger/src/rules/escrow.rs` drops a removed key's flags at a site that it
   could not use. It reads the present site limit of the name, and not one that the key had when it wrote.
-- **Script.** `fault_tests/record/reused_name_hides_rejected_issue.py`, also with `--trigger=moved`.
+- **Script.** `fault_tests/escrow/reused_name_hides_rejected_issue.py`, also with `--trigger=moved`.
 - **Fix.** Under rules 6 a limit [belongs to a key](rechecks1.md). A removed key's flags are dropped only at a site that its
   invitation excluded, and only if no admin has changed that limit since.
 - **Rejected on paper.** Recording when each limit changed: the rules know only the checkpoint count of an entry's writer, and a

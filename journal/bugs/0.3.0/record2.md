@@ -8,5 +8,5 @@ A model tester found it on 9143f610.
   name, the third tablet deducts the deficit, and the total is 50. docs/ledger.md promises that only a share's holder reduces it.
 - **Cause.** `withdraw_rejected_outflow` in `crates/kumo-ledger/src/rules/movement.rs` calls `draw_share`, which finds the share by
   the writer's name. It does not check that the share was granted to the writer's key.
-- **Script.** `fault_tests/record/removed_key_draws_namesake_share.py`.
+- **Script.** `fault_tests/escrow/removed_key_draws_namesake_share.py`.
 - **Fix.** Under rules 6, a removed key's rejected outflow draws no reservation that was granted after the checkpoints it had seen. The script tests it.

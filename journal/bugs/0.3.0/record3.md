@@ -8,5 +8,5 @@ A model tester found it on 9143f610. It is what remains of [rights12](rights12.m
 - **Cause.** `save_invitation_operations` in `crates/kumo-node/src/invitation/operations.rs` saves a plain `member.set_sites` before
   the enrolment. Only the enrolment depends on the name's key count, so the limit applies whenever it is merged. The uplink must fail
   within about one round trip of that write.
-- **Script.** `fault_tests/record/failed_join_changes_member_sites.py`.
+- **Script.** `fault_tests/access/failed_join_changes_member_sites.py`.
 - **Fix and test.** Those of [rechecks1](rechecks1.md).

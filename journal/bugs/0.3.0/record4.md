@@ -7,7 +7,7 @@ A model tester found it on 9143f610.
   No status listed a problem. docs/ledger.md says that the owner's node reserves shares for the site's devices, and names no such limit.
 - **Cause.** `plan_shares` in `crates/kumo-ledger/src/escrow.rs` skips the sites that the owner may not use. `plan_transfers` passes
   a site on only if it has a new `escrow_owner`, or if the owner has lost the writer role.
-- **Script.** `fault_tests/record/moved_owner_stops_shares.py`.
+- **Script.** `fault_tests/escrow/moved_owner_stops_shares.py`.
 - **Fix.** Under rules 6, an owner's node passes each site that it may not use to the default owner, another admin, or a member of
   that site. So does a limited default owner. A designated owner gets its site only while it may use it.
 - **Tests.** `site_limits.rs` in the ledger tests: `owner_that_has_lost_a_site_passes_it_on`. The script.

@@ -7,5 +7,5 @@ A model tester found it on 9143f610, with the record check. Release 0.3.0 does n
 - **Cause.** The fix of [history2](history2.md), in `crates/kumo-replica/src/local_log/refusals.rs`, wraps `ItemCount(0)` in
   `EarlierAttemptPossible`. `close_group` in `crates/kumo-http/src/conflict_groups.rs` matches only the bare error. By that code, its two
   409 `condition_failed` responses become this 400 too.
-- **Script.** `fault_tests/record/restored_device_refuses_closed_group.py`.
+- **Script.** `fault_tests/decisions/restored_device_refuses_closed_group.py`.
 - **Fix.** The route answers a closed group with no receipts, also if the node may have lost an earlier attempt. The script tests it.

@@ -11,4 +11,4 @@ A model tester found it on 38096a34.
 - **Tests.** `upgraded_tablet_report_omits_loss.py` and `upgraded_tablet_keeps_outdated_index.py`. Both failed first.
 - **Cost and limits.** Each device downloads its index once more. `kumo join` may wait its full 15 s at a hub of 0.3.0. A device that has pruned its
   history gives the old figure until it has reached an upgraded hub, since it has no record of that loss.
-- **Expected failure.** `fault_tests/fleet/pruned_device_report_omits_loss.py` shows what remains.
+- **Expected failure.** `fault_tests/reports/pruned_device_report_omits_loss.py` shows what remains.

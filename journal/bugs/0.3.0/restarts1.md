@@ -12,5 +12,5 @@
 - **What was considered:** A reversal by the node, as in [K13](K13.md), covers only movements, and leaves both in effect until that node reaches a hub.
 - **Its cost and limits:** A superseding entry has about 3 more bytes, and each later line of a late use 5. After an undetected restore, an original of several lines that
   its issuing process saved has no indexes. If it is merged last, only its first line becomes a conflict.
-- **Tests:** `a_merge_lists_the_later_of_a_write_and_its_superseding_write_as_a_conflict`, `the_original_of_an_undecidable_superseding_write_is_undecidable_too`, `fault_tests/restarts/original_counts_beside_superseding_write.py`
-- **Expected failure.** `fault_tests/storage/original_lines_count_beside_superseding_write.py` shows what remains.
+- **Tests:** `a_merge_lists_the_later_of_a_write_and_its_superseding_write_as_a_conflict`, `the_original_of_an_undecidable_superseding_write_is_undecidable_too`, `fault_tests/retries/original_counts_beside_superseding_write.py`
+- **Expected failure.** `fault_tests/retries/original_lines_count_beside_superseding_write.py` shows what remains.

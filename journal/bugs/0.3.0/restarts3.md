@@ -6,4 +6,4 @@
 - **Fix:** An intact device sends no notice once its chain is longer than the bundle's.
 - **Limits:** The notice remains if the device has a record of a data loss, or no checkpoint has followed the bundle's. A file of an earlier release states no
   length, so its imported part stands for it.
-- **Test:** `fault_tests/restarts/failed_import_on_tablet_blocks_hubs.py`
+- **Test:** `fault_tests/backups/failed_import_on_tablet_blocks_hubs.py`

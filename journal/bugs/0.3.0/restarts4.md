@@ -11,4 +11,4 @@
   `known_issue_a_retry_is_not_reversed_after_a_later_amendment` shows it.
 - **The lead about the retry's receipt:** An amendment of a reversed retry is `not_found`, which changes nothing. The reversal's `note` now names the attempt to amend.
 - **Cost:** One query per pair after each reload, and up to 2^22 entries of history if an attempt has a decision. A pair that is older than that and than the previous period keeps its flag.
-- **Tests:** `a_retry_is_reversed_after_a_second_wipe_unless_a_clerk_may_have_cancelled_it`, and `fault_tests/restarts/repeated_write_is_not_reversed.py` with and without `--amended`
+- **Tests:** `a_retry_is_reversed_after_a_second_wipe_unless_a_clerk_may_have_cancelled_it`, and `fault_tests/retries/repeated_write_is_not_reversed.py` with and without `--amended`

@@ -6,4 +6,4 @@ A model tester found it in [the large record](large-record.md).
 - **Cause.** `kumo-view/src/outcome.rs` gives `REVOKED_DUPLICATE` that name.
 - **Fix.** Under request version 2, which rules 6 select, the outcome is `duplicate`. Release 0.3.0 has confirmed the old code under the old name, so earlier rules keep both.
 - **Cost.** None.
-- **Tests.** `the_retry_of_a_removed_writer_is_a_duplicate_from_request_version_2_on`, which failed first, and `fault_tests/scale/duplicate_becomes_writer_revoked.py`.
+- **Tests.** `the_retry_of_a_removed_writer_is_a_duplicate_from_request_version_2_on`, which failed first, and `fault_tests/retries/duplicate_becomes_writer_revoked.py`.

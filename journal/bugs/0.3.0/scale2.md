@@ -12,4 +12,4 @@ A model tester found it in [the large record](large-record.md).
 - **Cost.** About 32 bytes for each open conflict. An offline device cannot correct a pruned receipt that may be one part of a delivery.
 - **Limit.** A conflict from before the raise has no time in the view. A device that has pruned it still flags a counted row, with the same figures.
 - **Tests.** `stock_repairs/deliveries.rs` in the interface tests: `a_device_that_has_pruned_a_part_of_a_delivery_corrects_it_like_the_hub` and
-  `a_device_that_has_pruned_a_conflict_flags_the_same_rows_as_the_hub`. `fault_tests/scale/pruned_device_corrects_split_delivery.py`. All three failed first.
+  `a_device_that_has_pruned_a_conflict_flags_the_same_rows_as_the_hub`. `fault_tests/shipments/pruned_device_corrects_split_delivery.py`. All three failed first.

@@ -2,7 +2,7 @@
 
 A model tester found all three in the fix of [shelves8](shelves8.md). In each, a restored device issued the other holders' shares.
 
-| Id | How it showed | Cause | Test in `fault_tests/shares/` |
+| Id | How it showed | Cause | Test in `fault_tests/escrow/` |
 | --- | --- | --- | --- |
 | shares1 | A volume image and a reboot: 150 of 100 units were issued. | The names counted only if something else showed the restore, and the first plan overwrote them. | `image_restore_ignores_protection.py` |
 | shares4 | The state volume was full for seconds: 150 of 100. | The node acknowledged the protection after a failed write, and did not repeat that write. | `full_state_volume_loses_protection.py` |

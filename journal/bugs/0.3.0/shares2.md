@@ -8,5 +8,5 @@ A model tester found it, from the lead in [escrow1](escrow1.md).
 - **Tried by hand.** Restarts add no checkpoint. `recover choose-chain` refuses the hub's own bundle. Six unrelated waivers, a restart and a write
   confirmed everything, since an entry of the new chain attests its dependencies.
 - **Fix.** An only hub with a quorum does that by itself. It confirms empty entries up to that count, and then one that depends on those writes.
-- **Test.** `fault_tests/shares/trusted_only_hub_confirms_no_own_write.py`.
+- **Test.** `fault_tests/chain_recovery/trusted_only_hub_confirms_no_own_write.py`.
 - **Cost.** At most one empty entry and checkpoint for each lost checkpoint.

@@ -9,6 +9,6 @@ A model tester found this regression of [D3](D3.md).
   that count. The default owner writes one if nobody else has.
 - **Rejected on paper.** An entry that ends the wait at each site without holders. It needs one per site and item, and a later
   enrolment would still prolong an unfinished wait.
-- **Tests.** `fault_tests/shares/later_enrolment_restarts_protection_wait.py`, and
+- **Tests.** `fault_tests/escrow/later_enrolment_restarts_protection_wait.py`, and
   `protection_does_not_wait_for_a_member_that_was_enrolled_after_its_confirmation`.
 - **Cost.** At most one more entry per protection of existing stock, also on an only hub.

@@ -12,4 +12,4 @@ A model tester found it. The fix of [week5](week5.md) had caused it.
 - **Cost.** After a short receipt, the transit row stays for two periods, with about 40 bytes per short line. Lists of shipments scan those rows.
   The next dispatch of such a line gains 2 bytes if the receipt was an acceptance. A delivery that arrives whole gains nothing.
 - **The fix's own regression.** The draft had recognized a second scan by the false early receipt of [K81](K81.md). It now compares the waybill with the record.
-- **Tests.** `short_receipts.rs` in the ledger tests, of which seven failed first. `fault_tests/shelves/early_acceptance_in_parts_books_loss.py`.
+- **Tests.** `short_receipts.rs` in the ledger tests, of which seven failed first. `fault_tests/shipments/early_acceptance_in_parts_books_loss.py`.

@@ -5,4 +5,4 @@
 - **Cause:** A copied directory counted only if it had a chain.
 - **Fix:** Every copy of a directory on which a process has run counts as a restore.
 - **Cost and limits:** A device that is provisioned by copying such a directory gives no guarantee until it has reached a hub.
-- **Test:** `fault_tests/storage/restored_first_disk_spends_share_twice.py`
+- **Test:** `fault_tests/escrow/restored_first_disk_spends_share_twice.py`

@@ -6,4 +6,4 @@ A model tester found it on real processes.
 - **Cause.** `takes_protected_stock` ignored decisions.
 - **Fix.** A refusal also binds an amendment that raises an outflow. Goods that have left are recorded by an outflow with `override_escrow`.
 - **Tests.** `protected_stock.rs` in the interface tests: `amendment_without_the_precheck_takes_no_share_of_another_member`.
-  `fault_tests/storage/amendment_without_precheck_spends_protected_stock.py`.
+  `fault_tests/escrow/amendment_without_precheck_spends_protected_stock.py`.

@@ -5,4 +5,4 @@
 - **Cause:** The records of losses were only in the WAL.
 - **Fix:** Each change of the pending loss, its end, an unfinished import and the storage's list of losses is mirrored at once. A start after damage takes the newer of the two copies.
 - **Cost and limits:** On a full disk the mirror gets them at the next start.
-- **Test:** `fault_tests/storage/wal_damage_erases_restore_record.py`
+- **Test:** `fault_tests/backups/wal_damage_erases_restore_record.py`

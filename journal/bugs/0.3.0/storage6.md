@@ -11,7 +11,7 @@
   On a non-member, as on a hub, a shorter bundle no longer replaces a failed import.
 - **A regression of the third fix (recoveries3):** A model tester killed a new machine after its truncated import. Only a node that had lost data stored that state, so the next
   process reported a finished import, and the hubs confirmed over the backup. A non-member now stores it too, and also waits after a file that states no length.
-  `fault_tests/recoveries/non_member_releases_truncated_backup.py` failed first. `a_crash_of_a_new_non_member_does_not_end_the_wait_for_its_truncated_backup` has the same case.
+  `fault_tests/backups/non_member_releases_truncated_backup.py` failed first. `a_crash_of_a_new_non_member_does_not_end_the_wait_for_its_truncated_backup` has the same case.
 - **Cost and limits:** A non-member of release 0.3.0 sends no such message, and blocks `trust-disk` even after a whole import. So does a stranger that guesses the count. Stop it, or run `storage acknowledge-loss` on the hub that is linked to it.
-- **Tests:** `fault_tests/storage/partial_import_on_later_hub_allows_trust_disk.py`, `partial_import_on_later_member_allows_trust_disk.py`.
+- **Tests:** `fault_tests/backups/partial_import_on_later_hub_allows_trust_disk.py`, `partial_import_on_later_member_allows_trust_disk.py`.
   `wiped_hubs_resume_from_the_whole_backup_of_a_non_member` and `wiped_hubs_wait_for_the_rest_of_the_truncated_backup_of_a_non_member` failed before the third fix.

@@ -7,5 +7,5 @@ A model tester found it on real processes.
 - **Fix.** Under rules 6, a reservation or an escrow of a checkpoint with a gap stores 0.
 - **Rejected on paper.** Taking a count above the chain's for obsolete, which ends once the chain has grown.
 - **Tests.** `protected_rows.rs` in the ledger tests: `grant_of_a_longer_merged_chain_is_obsolete_after_a_loss`.
-  `fault_tests/storage/merged_share_is_spent_twice_after_wipe.py`.
+  `fault_tests/escrow/merged_share_is_spent_twice_after_wipe.py`.
 - **Cost.** Holders return the shares that a merge or a waiver has confirmed, and their rows need a count.

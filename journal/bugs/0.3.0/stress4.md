@@ -12,4 +12,4 @@ A model tester found it on 2dee6307.
   was not tried. Unconfirmed entries are still replayed in memory.
 - **Failed attempt.** Larger blocks let zstd share notes between items, with no change of format. 850 waybills of 200 lines with random notes of 1 KB took
   82 MiB with blocks of 64 KiB, 25 MiB with 1 MiB, and 6.6 MiB with 4 MiB. With 1,000 lines that would still be about 33 MiB, and every card would decompress 4 MiB per run.
-- **Expected failure.** `fault_tests/stress/site_index_stores_note_per_line.py` shows what remains.
+- **Expected failure.** `fault_tests/limits/site_index_stores_note_per_line.py` shows what remains.

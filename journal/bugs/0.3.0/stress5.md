@@ -8,4 +8,4 @@ A model tester found it on 2dee6307.
 - **Tests.** `decision_batch_blocks_hub.py`.
 - **Cost and limits.** Open: each amendment still embeds its whole waybill, so amending every line of a long one in one batch is a
   413.
-- **Expected failure.** `fault_tests/parts/amendment_of_every_line_is_too_large.py` shows what remains.
+- **Expected failure.** `fault_tests/limits/amendment_of_every_line_is_too_large.py` shows what remains.

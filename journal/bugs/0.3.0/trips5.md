@@ -6,4 +6,4 @@ A model tester found it.
 - **Cause.** The fix of [parts15](parts15.md) compared bytes.
 - **Fix.** A dispatch and an early receipt each mark the receipt row of the number without ASCII case, spaces and punctuation.
 - **Cost.** An early receipt without a code or a UUID leaves one more row of about 11 bytes for two periods.
-- **Tests.** `early_receipt_that_is_named_by_the_waybill_of_a_received_shipment_flags_its_row` failed first. `fault_tests/trips/waybill_in_other_case_counts_twice.py`.
+- **Tests.** `early_receipt_that_is_named_by_the_waybill_of_a_received_shipment_flags_its_row` failed first. `fault_tests/shipments/waybill_in_other_case_counts_twice.py`.

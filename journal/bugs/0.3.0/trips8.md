@@ -18,4 +18,4 @@ Model testers and the goods model found these. They were the limits of [parts5](
 - **Rejected option.** Omitting those 2 bytes if the writer saw no receipt: each backlog of rules 5 would then seem to have missed them all.
 - **Rejected option.** Following an increase with a whole receipt: a first truck of 60 of 100 gives the same entries.
 - **What no node can decide.** Which of two open trips an acceptance belongs to, as in [week5](week5.md). That row is flagged.
-- **Tests.** `amended_trips.rs` in the ledger tests, and the four former expected failures. `fault_tests/trips/random_amendments.py`.
+- **Tests.** `amended_trips.rs` in the ledger tests, and the four former expected failures. `fault_tests/decisions/random_amendments.py`.

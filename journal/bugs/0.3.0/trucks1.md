@@ -9,6 +9,6 @@ A model tester found both.
   and those whose receipt is forgotten.
 - **Rejected option.** A Bloom filter in the old counter: with 20 open losses, about a third of the unseen ones would pass.
 - **Cost.** About 25 bytes per loss for two periods, in up to 64 parts per row. An acknowledgment gains 6 bytes per open part.
-- **Tests.** `offline_acknowledgment_belongs_to_the_loss_of_its_own_receipt`, which failed first. In `fault_tests/trucks`: `acknowledgments_of_different_losses_conflict.py`, `acknowledgment_takes_unseen_loss.py`.
+- **Tests.** `offline_acknowledgment_belongs_to_the_loss_of_its_own_receipt`, which failed first. In `fault_tests/shipments`: `acknowledgments_of_different_losses_conflict.py`, `acknowledgment_takes_unseen_loss.py`.
 
 The same tester's run of the record checker gave false alarms, because its model did not let a reservation follow the correction of a draw. It does now.

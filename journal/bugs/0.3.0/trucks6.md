@@ -13,5 +13,5 @@
 - **What remains:** A client that retries its own key only after two counts, the second of them after the node's return, or after 8 days, has recorded late. The
   rules see only the last count's variance. Reports date a retry by its own time.
 - **Also fixed:** The refusal to reverse a `duplicate` said that the entry "has no effect on stock any more", although the other attempt counts. It now says to reverse that attempt.
-- **Tests:** `fault_tests/trucks/retry_after_wipe_repeats_counted_issue.py`, also with `--client-keys`, `--restore` and `--crash`; `a_retry_of_a_lost_attempt_flags_a_row_whose_count_may_include_it`,
+- **Tests:** `fault_tests/retries/retry_after_wipe_repeats_counted_issue.py`, also with `--client-keys`, `--restore` and `--crash`; `a_retry_of_a_lost_attempt_flags_a_row_whose_count_may_include_it`,
   `the_refusal_to_reverse_a_duplicate_names_the_other_attempt`.

@@ -13,4 +13,4 @@ A model tester found it.
   The entries are the same. Correct those after the dispatch has merged.
 - **Tests.** `correction_before_the_dispatch_posts_another_part_and_omits_a_repetition`, `corrections_before_the_dispatch_post_three_parts_and_omit_a_repetition`,
   `known_issue_a_correction_before_the_dispatch_omits_a_part_that_expected_the_same`.
-  `fault_tests/trucks/correction_drops_early_part_of_delivery.py` failed first.
+  `fault_tests/shipments/correction_drops_early_part_of_delivery.py` failed first.

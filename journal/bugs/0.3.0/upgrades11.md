@@ -5,4 +5,4 @@
 - **Cause:** The node had refused the operation itself, and looked up only its key. The fingerprint of a short tag needs a hash of the operation.
 - **Fix:** On a node that has ever lost data, that lookup tries all 32,768 hashes.
 - **Cost:** That many lookups in memory for each such refusal under a client's key.
-- **Test:** `fault_tests/upgrades/retry_of_old_reversal_is_refused.py`, which failed first.
+- **Test:** `fault_tests/retries/retry_of_old_reversal_is_refused.py`, which failed first.

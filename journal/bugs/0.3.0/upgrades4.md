@@ -7,4 +7,4 @@
 - **A wrong first fix:** It took the start of period 0 for the raise, but a raise from rules 5 does not restart the periods. A first attempt under rules 5 then counted twice with no flag.
   A developer found that with seed 3031018511 of the goods model, which is now a test. `Periods` has the count of the last raise.
 - **Cost:** None.
-- **Tests:** `a_late_use_before_request_version_2_puts_only_earlier_backlogs_in_doubt`, which failed first, and `fault_tests/upgrades/late_key_use_before_raise_rejects_backlog.py`.
+- **Tests:** `a_late_use_before_request_version_2_puts_only_earlier_backlogs_in_doubt`, which failed first, and `fault_tests/retries/late_key_use_before_raise_rejects_backlog.py`.

@@ -6,5 +6,5 @@ A model tester found it on dbf69b5f.
 - **Cause.** That request listed only the own site.
 - **Fix.** Every request lists the node's own site, also before that has stock. Its first stock then needs no request.
 - **Failed attempt.** Keeping the other sites in that request left a moved tablet with the shares of its former camp, which an existing test caught.
-- **Tests.** `fault_tests/upgrades/own_site_request_drops_other_shares.py` failed first.
+- **Tests.** `fault_tests/escrow/own_site_request_drops_other_shares.py` failed first.
 - **Cost.** None.

@@ -35,7 +35,7 @@ fn running_nodes_are_driven_and_a_false_fault_declaration_fails() {
     sandbox.assert_command_fails("check --load-record record --faults faults", "violations");
 }
 
-/// Both programs are this one. The extended cases of `fault_tests/checks` start from the released ones.
+/// Both programs are this one. The extended `kumo_check` cases of `fault_tests` start from the released ones.
 #[test]
 fn the_replay_follows_an_upgrade_of_the_rules_under_load() {
     let sandbox = Sandbox::new();

@@ -1,0 +1,24 @@
+"""A failed `kumo join` can be repeated, also before the inviter is upgraded (docs/operations.md, Upgrade).
+
+The inviter runs release 0.3.0, whose program `KUMO_BINARY_2DEE6307` names, and is stopped during the first attempt. With
+--control, there is no failed attempt.
+"""
+
+from fault_tests.harness.rechecks_support import *
+
+
+def run_test(fleet):
+    hub = fleet.hub
+    token, tablet = create_invitation(hub, "tablet"), fleet.create_node("tablet")
+    hub.stop_process()
+    if not IS_CONTROL:
+        start_join(tablet, token).join()
+        if tablet.join_result.returncode == 0:
+            raise RuntimeError("expected the first join to fail")
+    hub.start_process()
+    wait_until(lambda: hub.get_json("/v1/status")["quorum"], "a quorum on the hub")
+    start_join(tablet, token).join()
+    fleet.check_condition(tablet.join_result.returncode == 0, f"the join's stderr is {tablet.join_result.stderr!r}")
+
+
+run_scenario(run_test, os.environ["KUMO_BINARY_2DEE6307"])

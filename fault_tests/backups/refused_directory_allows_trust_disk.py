@@ -1,0 +1,34 @@
+"""After a refused import, a wiped hub must refuse `trust-disk`, so that it does not confirm over its backup.
+
+Trigger: one file of the incremental backup is missing, so `kumo bundle import DIRECTORY` refuses it. With --control that file is
+truncated instead.
+"""
+
+from fault_tests.harness.restore_support import *
+
+
+def run_test(root):
+    hub, backup_directory = create_hubs(root, 1)[0], root / "backup"
+    backup_directory.mkdir()
+    for _ in range(3):
+        hub.change_stock("stock.receive", 100)
+        hub.run_command("bundle", "export", backup_directory)
+    hub.wipe_data().reboot_machine().start_process()
+
+    path = sorted(backup_directory.glob("*.kumo"))[1]
+    content = path.read_bytes()
+    path.write_bytes(content[:-100]) if IS_CONTROL else path.unlink()
+    log_step("import:", hub.run_command("bundle", "import", backup_directory, check=False))
+    exit_code, output = hub.run_command("confirmer", "trust-disk", "--accept-data-loss", check=False)
+    log_step("trust-disk:", exit_code, output)
+
+    path.write_bytes(content)
+    log_step("import of the complete backup:", hub.run_command("bundle", "import", backup_directory, check=False))
+    if poll_until(lambda: hub.get_status()["state"] == "ready" and hub.get_confirmed_stock() == 300, 15):
+        return []
+    return [
+        f"trust-disk exited with {exit_code} after the refused import; the confirmed stock is {hub.get_confirmed_stock()}, expected 300"
+    ]
+
+
+run_scenario(run_test)

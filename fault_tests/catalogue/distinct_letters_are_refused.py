@@ -1,0 +1,24 @@
+"""Only a new name that looks like a name with stock is refused (docs/ledger.md).
+
+Each pair differs visibly, and no word mixes alphabets. With --control, the first name of each pair has no stock.
+"""
+
+from fault_tests.harness.trips_support import *
+
+NAME_PAIRS = [
+    ("tocopherol a", "tocopherol \N{GREEK SMALL LETTER ALPHA}"),
+    ("kit y", "kit \N{GREEK SMALL LETTER GAMMA}"),
+    ("kit w", "kit \N{CYRILLIC SMALL LETTER SHA}"),
+    ("kit r", "kit \N{CYRILLIC SMALL LETTER GHE}"),
+]
+
+
+def run_test(fleet):
+    for first, second in NAME_PAIRS:
+        if not IS_CONTROL:
+            fleet.hub.write_operation(build_stock("receive", "north", first, 5))
+        receipt = fleet.hub.try_operation(build_stock("receive", "north", second, 5))
+        fleet.check_condition(receipt, f"expected a receipt for {second!r} beside {first!r}")
+
+
+run_scenario(run_test)

@@ -1,0 +1,41 @@
+"""A row equals its shelf or is flagged, with any wall clock (docs/guarantees.md).
+
+A clerk counts on the only hub while its clock is 3 hours behind. That clock is then set, which the tablet sees, and a
+second hub is added. The tablet enters an issue that preceded the count by an hour. With --control, no hub is added.
+"""
+
+from fault_tests.harness.trucks_support import *
+
+
+def add_hub(fleet):
+    hub = fleet.create_node("hub-1")
+    hub.initialize("--database", fleet.hub.database_id, f"--peer=hub=127.0.0.1:{fleet.hub.peer_port}")
+    arguments = ["member", "add", hub.public_key, "--name", hub.name, "--role=writer"]
+    fleet.hub.run_command(*arguments)
+    hub.start_process()
+    fleet.hub.run_command(*arguments, "--role=confirmer")
+    wait_until(lambda: hub.get_json("/v1/status")["confirmer_state"] == "current", "the promotion")
+
+
+def run_test(fleet):
+    hub, tablet = fleet.hub, fleet.add_device("tablet")
+    hub.write_confirmed(build_stock("receive", "north", "rice", 100))
+    fleet.advance_time(DAY)
+    hub.restart_process(-3 * HOUR)
+    fleet.connect(tablet)
+    issued_at = format_time(fleet.read_time())
+    fleet.advance_time(HOUR)
+    hub.write_count("north", "rice", 70)
+    fleet.connect(tablet)
+    fleet.advance_time(HOUR)
+    hub.restart_process(0)
+    fleet.connect(tablet)
+    if not IS_CONTROL:
+        add_hub(fleet)
+    fleet.connect(tablet)
+    tablet.write_operation(build_stock("issue", "north", "rice", 30, occurred_at=issued_at))
+    fleet.connect(tablet, idle_seconds=RECONCILE_SECONDS)
+    fleet.check_stock_row("north", "rice", 70)
+
+
+run_scenario(run_test)

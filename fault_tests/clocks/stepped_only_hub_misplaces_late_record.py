@@ -1,0 +1,28 @@
+"""A row equals its shelf or is flagged, with any wall clock (docs/guarantees.md).
+
+A clerk counts on the only hub while its clock is 3 hours behind. That clock is then set, in the same boot. A tablet
+with the right time enters an issue that preceded the count by an hour. With --control, the clock was always right.
+"""
+
+from fault_tests.harness.trucks_support import *
+
+
+def run_test(fleet):
+    hub, tablet = fleet.hub, fleet.add_device("tablet")
+    hub.write_confirmed(build_stock("receive", "north", "rice", 100))
+    fleet.advance_time(DAY)
+    hub.restart_process(0 if IS_CONTROL else -3 * HOUR)
+    fleet.connect(tablet)
+    issued_at = format_time(fleet.read_time())
+    fleet.advance_time(HOUR)
+    hub.write_count("north", "rice", 70)
+    fleet.connect(tablet)
+    fleet.advance_time(HOUR)
+    hub.restart_process(0)
+    fleet.connect(tablet)
+    tablet.write_operation(build_stock("issue", "north", "rice", 30, occurred_at=issued_at))
+    fleet.connect(tablet, idle_seconds=RECONCILE_SECONDS)
+    fleet.check_stock_row("north", "rice", 70)
+
+
+run_scenario(run_test)

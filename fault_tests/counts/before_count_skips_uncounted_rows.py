@@ -1,0 +1,32 @@
+"""L1, L7: `before_count` makes a line post nothing even if its row has never been counted, which creates goods.
+
+A truck leaves with rice and beans. The depot's count covers only the rice, and the dispatch is recorded after it.
+`--control` dates the dispatch with `occurred_at`, the documented alternative.
+"""
+
+from fault_tests.harness.goods_support import *
+
+
+def run_test(fleet):
+    hub = fleet.hub
+    hub.write_lines([build_stock("receive", "depot", item, 100) for item in ("rice", "beans")])
+    fleet.advance_clocks(HOUR_SECONDS)
+    departure_time = fleet.get_time()
+    fleet.advance_clocks(HOUR_SECONDS)
+    hub.write_count("depot", "rice", 70)
+    fields = {"occurred_at": format_time(departure_time)} if IS_CONTROL else {"before_count": ["depot"]}
+    if not hub.try_operation(
+        build_dispatch(hub.create_shipment_code(), "depot", "camp", {"rice": 30, "beans": 30}, **fields)
+    ):
+        return
+    print("in transit:", hub.list_items("shipments"))
+    print(
+        "card:", [(line["type"], line["change"]) for line in hub.list_items("stock-card", site="depot", item="beans")]
+    )
+    # A reconcile starts 5 s after a flag.
+    time.sleep(8)
+    fleet.check_stock("depot", "rice", 70)
+    fleet.check_stock("depot", "beans", 70)
+
+
+run_scenario(run_test)

@@ -1,0 +1,27 @@
+"""`kumo reverse --writer` must list a movement whose batch also stores a number beyond the range of a double.
+
+The control stores 1e300 instead of 1e400.
+"""
+
+from fault_tests.harness.connectors_support import *
+
+
+def run_test(root, is_control):
+    hub = start_hub(root)
+    tablet = add_device(root, hub, "tablet")
+    body = (
+        '{"type": "batch", "operations": [{"type": "stock.receive", "site": "north", "item": "rice", "quantity": 40},'
+        '{"type": "kv.put", "key": "limits/max", "value": %s}]}' % ("1e300" if is_control else "1e400")
+    )
+    status, receipt, _ = tablet.send_request("POST", "/v1/operations?wait=confirmed", body)
+    if status != 200:
+        print(f"the node refused the value: {receipt}")
+        return []
+    wait_for_convergence([hub, tablet])
+    result = hub.run_command("reverse", "--writer", "tablet", "--from", "0", check=False)
+    if result.returncode == 0 and receipt["id"] in result.stdout:
+        return []
+    return [f"the command exits with {result.returncode}: {result.stderr.strip()}"]
+
+
+run_scenario(run_test)

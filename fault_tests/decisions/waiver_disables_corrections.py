@@ -1,0 +1,37 @@
+"""L18: `conflict.correct` posts a conflict's movements, and skips only rows with a count that the conflict missed.
+
+After a waiver, a row is counted at 500. An hour later, two nodes that have that count each issue from it, and the hub corrects
+the conflict. With --control, there is no waiver.
+"""
+
+from fault_tests.harness.fleet_support import *
+
+
+def check_correction(cluster):
+    hub, tablet = cluster.create_node("hub-0"), cluster.create_node("tablet", "north")
+    cluster.start_database(hub, {tablet: ("writer",)})
+    if not IS_CONTROL:
+        waive_damaged_write(cluster, hub, tablet)
+
+    def write_stock(node, kind, query="?wait=confirmed", **fields):
+        return node.write_operation({"type": f"stock.{kind}", "site": "north", "item": "rice", **fields}, query)["id"]
+
+    write_stock(hub, "receive", quantity=500)
+    write_stock(hub, "count", counted=500)
+    cluster.wait_until_synchronized(hub, [tablet])
+    advance_clocks(cluster.nodes, 3600)
+    cluster.network.partition_nodes([tablet], [hub])
+    conflict_id = write_stock(tablet, "issue", "", quantity=300)
+    write_stock(hub, "issue", quantity=250)
+    cluster.network.heal_partitions()
+    wait_until_confirmed(hub, conflict_id)
+    write_stock(hub, "receive", quantity=200)
+    hub.run_command("conflicts", "correct", conflict_id, "--wait")
+
+    # The leader may reconcile the row.
+    if poll_until(lambda: get_stock_row(hub, "north", "rice")["quantity"] == 150, 30, 0.5):
+        return []
+    return [f"expected 500 - 250 - 300 + 200 = 150: {get_stock_row(hub, 'north', 'rice')}"]
+
+
+run_scenario(check_correction)

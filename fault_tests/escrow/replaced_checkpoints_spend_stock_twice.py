@@ -1,0 +1,52 @@
+"""Escrow: a damaged hub notices that the checkpoints which it fetches are not those that it lost.
+
+A device takes all 100 units with `override_escrow`, and never returns. Damage takes the checkpoints of the owner hub-0 from
+that issue on. The other two hubs are restored from older backups, and confirm a longer chain before hub-0 starts again.
+With --control, they keep their data, and the row must get no flag.
+"""
+
+from fault_tests.harness.operators_support import *
+
+
+def check_damage(root):
+    hub, *other_hubs = hubs = start_hubs(root, 3)
+    device = start_site_device(root, "tablet", hub)
+    write_confirmed(hub, {"type": "site.set", "site": "north", "escrow_owner": hub.name})
+    issue = grant_share(hub, device)
+    for node in other_hubs:
+        back_up_hub(node, root / f"{node.name}-backup")
+    wait_for_automatic_writes(*hubs, device)
+    history_path = max((hub.data_directory / "history").glob("*.active"))
+    start_offset = history_path.stat().st_size
+    add_checkpoints(device, 3)
+    quantity = 1 if IS_CONTROL else 100
+    first_receipt = write_confirmed(device, build_movement("issue", quantity, override_escrow=not IS_CONTROL))
+    wal_paths = list((hub.data_directory / "wal").glob("*.wal"))
+    for batch_index in range(100):
+        if not any(path.exists() for path in wal_paths):
+            break
+        device.put_rows(f"other/{batch_index}", 500, 1000)
+    else:
+        raise RuntimeError("the hub has not compacted its write-ahead log")
+    checkpoint_count = hub.get_status()["checkpoint_count"]
+    for node in device, *other_hubs:
+        node.stop_process()
+    hub.reboot_machine()
+    flip_bit(history_path, find_checkpoint_offset(history_path, start_offset))
+    for node in other_hubs:
+        if not IS_CONTROL:
+            replace_directory(node, root / f"{node.name}-backup")
+        node.start_process()
+    resume_hubs(other_hubs)
+    add_checkpoints(other_hubs[0], checkpoint_count)
+    wait_for_automatic_writes(hub.start_process().wait_until_ready(), *other_hubs)
+    is_flagged = lambda: hub.list_items("/v1/stock?view=confirmed")[0].get("needs_recount")
+    if IS_CONTROL:
+        wait_until(lambda: hub.write_operations([build_movement("issue", 1)])[0] == 200, "an issue of the owner")
+        wait_for_automatic_writes(*hubs)
+        return ["the repair has flagged the row"] if is_flagged() else []
+    violations = [] if poll_until(is_flagged, 30) else ["the row has no `needs_recount`"]
+    return violations + check_second_issue(hub, issue, first_receipt)
+
+
+run_scenario(check_damage)

@@ -1,0 +1,24 @@
+"""`--date-order ymd` is ignored for a date with a month name, so its day and year are swapped (C13, C14)."""
+
+from fault_tests.harness.files_support import is_reported, run_scenario, start_hub, write_csv
+
+DEFAULT_INPUT = {"text": "27-JUL-31", "numeric_text": "27-07-31", "expected": "2027-07-31"}
+
+
+def run_test(root, test_input, is_control):
+    text = test_input["numeric_text" if is_control else "text"]
+    path = write_csv(
+        root / "stock.csv", [["site", "item", "lot", "expires_on", "quantity"], ["clinic", "insulin", "A1", text, 30]]
+    )
+    hub = start_hub(root)
+    if is_reported(hub.run_command("import", "stock", path, "--date-order", "ymd", check=is_control)):
+        return []
+    date = hub.read_expiry_dates().get(("insulin", "A1"))
+    return (
+        []
+        if date == test_input["expected"]
+        else [f"{text!r} with --date-order ymd is saved as {date}; expected {test_input['expected']}"]
+    )
+
+
+run_scenario(run_test, DEFAULT_INPUT)

@@ -1,0 +1,42 @@
+"""A workbook whose expiry column mixes date cells and text of the opposite order is imported with swapped dates (C14).
+
+A spreadsheet converts each typed date that is valid in its own order, and leaves the others as text.
+"""
+
+from fault_tests.harness.files_support import is_reported, run_scenario, start_hub, write_workbook
+
+DEFAULT_INPUT = {
+    "date_order": "dmy",
+    "lots": [
+        {
+            "lot": "A",
+            "text": "01/12/2038",
+            "expected": "2038-12-01",
+            "cell": {"date": "2038-01-12", "format": "mm/dd/yyyy"},
+        },
+        {"lot": "B", "text": "31/03/2038", "expected": "2038-03-31"},
+    ],
+}
+
+
+def run_test(root, test_input, is_control):
+    rows = [["site", "item", "lot", "expires_on", "quantity"]]
+    rows += [
+        ["clinic", "insulin", lot["lot"], lot["text"] if is_control else lot.get("cell", lot["text"]), 10]
+        for lot in test_input["lots"]
+    ]
+    hub = start_hub(root)
+    path = write_workbook(root / "stock.xlsx", {"rows": rows})
+    if is_reported(
+        hub.run_command("import", "stock", path, "--date-order", test_input["date_order"], check=is_control)
+    ):
+        return []
+    dates = hub.read_expiry_dates()
+    return [
+        f"lot {lot['lot']} shows {lot['text']}, and is saved as {dates['insulin', lot['lot']]} with --date-order {test_input['date_order']}"
+        for lot in test_input["lots"]
+        if dates["insulin", lot["lot"]] != lot["expected"]
+    ]
+
+
+run_scenario(run_test, DEFAULT_INPUT)

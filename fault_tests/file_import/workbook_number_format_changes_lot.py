@@ -1,0 +1,40 @@
+"""A workbook's lot is read without its number format, so it gets another name than in the sheet's CSV export (C12, C13)."""
+
+from fault_tests.harness.files_support import is_reported, run_scenario, start_hub, write_csv, write_workbook
+
+DEFAULT_INPUT = {
+    "quantity": 50,
+    "lots": [
+        {"cell": {"number": 417, "format": "00000"}, "displayed_text": "00417"},
+        {"cell": {"date": "2027-03-01", "format": "yyyy-mm"}, "displayed_text": "2027-03"},
+    ],
+}
+
+
+def run_test(root, test_input, is_control):
+    def build_rows(field):
+        return [
+            ["site", "item", "lot", "quantity"],
+            *(["clinic", "amoxicillin", lot[field], test_input["quantity"]] for lot in test_input["lots"]),
+        ]
+
+    hub = start_hub(root)
+    path = write_workbook(root / "stock.xlsx", {"rows": build_rows("displayed_text" if is_control else "cell")})
+    if is_reported(hub.run_command("import", "stock", path, check=is_control)):
+        return []
+    expected = {("clinic", "amoxicillin", lot["displayed_text"]): test_input["quantity"] for lot in test_input["lots"]}
+    violations = []
+    if (quantities := hub.read_quantities()) != expected:
+        violations.append(f"stock is {quantities}, expected {expected}")
+    for lot in test_input["lots"]:
+        if not hub.get_json("/v1/reports/recall", item="amoxicillin", lot=lot["displayed_text"])["stock"]:
+            violations.append(f"a recall of lot {lot['displayed_text']!r} finds no stock")
+    hub.run_command("import", "stock", write_csv(root / "stock.csv", build_rows("displayed_text")), check=False)
+    if (total := sum(hub.read_quantities().values())) != sum(expected.values()):
+        violations.append(
+            f"after an import of the same sheet as CSV, the total is {total}; expected {sum(expected.values())}"
+        )
+    return violations
+
+
+run_scenario(run_test, DEFAULT_INPUT)

@@ -1,0 +1,31 @@
+"""A `first_expiring` issue that needs more than 1,000 lots charges the rest to the last of them, although other lots have it (L13)."""
+
+from fault_tests.harness.stress_support import run_check, start_cluster
+
+HUB = "hub-00"
+LOT_COUNT = 1500
+
+
+def check_issue(is_control):
+    quantity, violations = 1000 if is_control else 1200, []
+    with start_cluster("--confirmers", "1", "--camps", "1", "--devices", "1") as cluster:
+        row = {"site": "depot", "item": "solar-lamp"}
+        cluster.write_operations(
+            HUB,
+            [{"type": "stock.receive", **row, "lot": f"SN-{index:05}", "quantity": 1} for index in range(LOT_COUNT)],
+        )
+        issue = {"type": "stock.issue", **row, "quantity": quantity, "first_expiring": True, "completed": True}
+        status_code, response = cluster.send_request(HUB, "POST", "/v1/operations", issue)
+        if status_code == 409 and response["error"]["code"] == "insufficient_stock":
+            violations.append(f"an issue of {quantity} out of {LOT_COUNT} is refused: {response['error']}")
+            status_code, _ = cluster.send_request(HUB, "POST", "/v1/operations?precheck=false", issue)
+        rows = cluster.get_json(HUB, "/v1/stock?site=depot&limit=10000")["items"]
+        balance, shortfall = (sum(row.get(field, 0) for row in rows) for field in ("quantity", "shortfall"))
+        expected = LOT_COUNT - quantity * (status_code == 200)
+        if (balance, shortfall) != (expected, 0):
+            violations.append(f"the lots have {balance} and a shortfall of {shortfall}; expected {expected} and 0")
+        return violations
+
+
+if __name__ == "__main__":
+    run_check(check_issue, __doc__)

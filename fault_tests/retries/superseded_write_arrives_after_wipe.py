@@ -1,0 +1,30 @@
+"""A write and the one that supersedes it must not both count, also if only a merge shows the first (G16).
+
+The first attempt is in a courier's bundle when the tablet is wiped. --control imports that bundle before the wipe.
+"""
+
+from fault_tests.harness.clients_support import *
+
+
+def run_test(fleet):
+    hub, tablet = fleet.hub, fleet.add_device("tablet")
+    fleet.disconnect(tablet)
+    first_body, edited_body = ([build_stock("receive", "north", "rice", quantity)] for quantity in (40, 45))
+    key = send_lines(tablet, first_body, path="/v1/idempotency-keys")["key"]
+    receipt = send_lines(tablet, first_body, key)["items"][0]
+    bundle = tablet.send_request("GET", "/v1/bundle")
+    if IS_CONTROL:
+        hub.send_request("POST", "/v1/bundle", bundle)
+    wipe_device(fleet, tablet)
+    print(f"the edited body gets {send_lines(tablet, edited_body, key + ';supersede')}")
+    hub.send_request("POST", "/v1/bundle", bundle)
+    hub.get_json(f"/v1/operations/{receipt['id']}", wait="confirmed")
+    fleet.connect(tablet)
+    row, conflicts = hub.get_stock_row("north", "rice"), hub.list_items("conflicts")
+    fleet.check_condition(
+        row["quantity"] in (40, 45) or row.get("needs_recount"),
+        f"row={row}, conflict_count={len(conflicts)}; expected the quantity 40 or 45",
+    )
+
+
+run_scenario(run_test)

@@ -1,0 +1,24 @@
+"""A stock row equals its shelf, is flagged, or is named by a conflict or an early receipt (docs/ledger.md).
+
+An offer of 100 is typed as 90, and an offline tablet amends it. The truck comes back, and the hub cancels the handoff,
+which takes no quantity. The depot then lacks 10, which stay in transit. With --control, the hub has the amendment.
+"""
+
+from fault_tests.harness.clerks_support import *
+
+
+def run_test(fleet):
+    hub = fleet.hub
+    hub.write_operation(build_stock("receive", "depot", "rice", 1000))
+    handoff = hub.send_request("POST", "/v1/shipment-codes")["shipment"]
+    offer = offer_rice(hub, handoff, 90)
+    tablet = add_offline_device(fleet, "tablet")
+    amend_entry(tablet, offer, 100)
+    if IS_CONTROL:
+        fleet.connect(tablet)
+    hub.write_operation({"type": "handoff.cancel", "handoff": handoff})
+    fleet.connect(tablet, idle_seconds=RECONCILE_SECONDS)
+    check_shelf(fleet, "depot", "rice", 1000)
+
+
+run_scenario(run_test)

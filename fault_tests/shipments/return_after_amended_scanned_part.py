@@ -1,0 +1,24 @@
+"""A stock row equals its shelf, is flagged, or is named by a conflict or an early receipt (docs/ledger.md).
+
+A tablet that lacks the dispatch of 100 scans its waybill, types a part of 15 as 35, and amends it. After the merge, Return
+takes 65 of the truck's 85. With --control, the tablet has the dispatch.
+"""
+
+from fault_tests.harness.clerks_support import *
+
+
+def run_test(fleet):
+    hub = fleet.hub
+    hub.write_operation(build_stock("receive", "depot", "rice", 1000))
+    tablet = add_offline_device(fleet, "tablet")
+    _, codes = send_waybill(hub, {"rice": 100})
+    if IS_CONTROL:
+        fleet.connect(tablet, idle_seconds=0)
+    amend_entry(tablet, receive_waybill(tablet, codes, {"rice": 35}, is_partial=True), 15)
+    fleet.connect(tablet, idle_seconds=0)
+    return_shipment(hub)
+    fleet.connect(tablet, idle_seconds=RECONCILE_SECONDS)
+    check_shelf(fleet, "depot", "rice", 985)
+
+
+run_scenario(run_test)

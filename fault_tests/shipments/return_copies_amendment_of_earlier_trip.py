@@ -1,0 +1,25 @@
+"""A stock row equals its shelf, is flagged, or is named by a conflict or an early receipt (docs/ledger.md).
+
+An offer of 90 is typed as 100, and accepted whole. An offline tablet amends it, and that changes the next offer of the name,
+which is then cancelled. With --control, the cancellation precedes the merge.
+"""
+
+from fault_tests.harness.clerks_support import *
+
+
+def run_test(fleet):
+    hub = fleet.hub
+    hub.write_operation(build_stock("receive", "depot", "rice", 1000))
+    offer = offer_rice(hub, "truck-1", 100)
+    tablet = add_offline_device(fleet, "tablet")
+    amend_entry(tablet, offer, 90)
+    accept_rice(hub, "truck-1", 100)
+    offer_rice(hub, "truck-1", 50)
+    if not IS_CONTROL:
+        fleet.connect(tablet, idle_seconds=0)
+    hub.write_operation({"type": "handoff.cancel", "handoff": "truck-1"})
+    fleet.connect(tablet, idle_seconds=RECONCILE_SECONDS)
+    check_shelf(fleet, "depot", "rice", 910)
+
+
+run_scenario(run_test)

@@ -1,0 +1,26 @@
+"""A stock row equals its shelf, is flagged, or is named by a conflict or an early receipt (docs/ledger.md).
+
+Of 100 units, the camp takes 30, and records 25 of another truck as a second part. Return takes the other "45", and the camp's
+offline tablet reverses that part. With --control, the tablet amends that entry to 0 instead.
+"""
+
+from fault_tests.harness.clerks_support import *
+
+
+def run_test(fleet):
+    hub = fleet.hub
+    hub.write_operation(build_stock("receive", "depot", "rice", 1000))
+    _, codes = send_waybill(hub, {"rice": 100})
+    receive_waybill(hub, codes, {"rice": 30}, is_partial=True)
+    part = receive_waybill(hub, codes, {"rice": 25}, is_partial=True)
+    tablet = add_offline_device(fleet, "tablet")
+    if IS_CONTROL:
+        amend_entry(tablet, part, 0)
+    else:
+        tablet.write_operation({"type": "entry.reverse", "id": part["id"]})
+    return_shipment(hub)
+    fleet.connect(tablet, idle_seconds=RECONCILE_SECONDS)
+    check_shelf(fleet, "depot", "rice", 970)
+
+
+run_scenario(run_test)
