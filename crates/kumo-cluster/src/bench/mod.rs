@@ -2,6 +2,7 @@
 
 mod bootstrap;
 mod cards;
+mod finality;
 mod follow;
 mod light_camps;
 mod merge;

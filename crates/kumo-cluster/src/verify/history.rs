@@ -122,6 +122,7 @@ pub(super) struct HistoryChecker {
     /// The membership changes of the current checkpoint.
     changes: Vec<Value>,
     reconciled_line_count: usize,
+    reconciled_length: u64,
 }
 
 impl HistoryChecker {
@@ -138,6 +139,7 @@ impl HistoryChecker {
             checkpoint_lengths,
             changes: Vec::new(),
             reconciled_line_count: 0,
+            reconciled_length: 0,
         }
     }
 
@@ -197,8 +199,10 @@ impl HistoryChecker {
                 &operation.bytes,
             ) {
                 Some(AutomaticOperation::Reconcile { line_count }) => {
-                    self.reconciled_line_count += line_count
+                    self.reconciled_line_count += line_count;
+                    self.reconciled_length = self.length;
                 }
+                Some(AutomaticOperation::CountCorrection) => self.reconciled_length = self.length,
                 Some(_) => {}
                 None => bail!("{id} of {writer} is in the order, but no node acknowledged it"),
             },
@@ -271,6 +275,7 @@ impl HistoryChecker {
             periods: self.model.periods,
             logs: self.logs,
             reconciled_line_count: self.reconciled_line_count,
+            reconciled_length: self.reconciled_length,
         })
     }
 }

@@ -44,6 +44,8 @@ pub struct Verification {
     pub periods: Periods,
     /// The lines of the hubs' `stock.reconcile` entries.
     pub reconciled_line_count: usize,
+    /// The length of the order after the last of those and of the hubs' corrections of counts, or 0.
+    pub reconciled_length: u64,
     /// Counts per log.
     pub logs: HashMap<LogId, LogSummary>,
 }

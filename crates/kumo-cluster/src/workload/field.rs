@@ -1,7 +1,8 @@
 //! Field data: few items per site, lots that turn over, shipments of many lines, and reversals.
 //!
 //! Sites form pairs that stock the same items and supply each other. Each device simulates the balances of its own
-//! range of products, so its counts are near the books, and it empties old lots.
+//! range of products, so its counts are near the books, and it empties old lots. A device that is offline also visits
+//! other devices' shelves, where its deliveries and counts are concurrent with their counts and movements.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
@@ -18,6 +19,8 @@ const LOT_DAYS: usize = 14;
 const MAX_SHIPMENT_LINES: usize = 50;
 const SHORT_SHIPMENT_PROBABILITY: f64 = 0.05;
 const COUNT_VARIANCE_PROBABILITY: f64 = 0.2;
+/// The share of an offline device's operations that are at another device's shelf.
+const VISIT_PROBABILITY: f64 = 0.1;
 /// A device keeps at most this many tasks unclaimed, as many claimed, and as many shipments in transit.
 const MAX_OPEN_COUNT: usize = 16;
 /// A movement of a product with less stock is a receipt.
@@ -32,6 +35,12 @@ fn count_site_items(catalog: &Catalog) -> usize {
     ITEMS_PER_SITE.min(catalog.item_names.len())
 }
 
+/// Returns the balance of the first lot of `product` at each of its two sites.
+fn compute_opening_balances(product: usize) -> [u64; 2] {
+    let mut generator = ChaCha8Rng::seed_from_u64(product as u64);
+    [(); 2].map(|()| generator.random_range(200..1_000))
+}
+
 /// One product at one of its two sites.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Shelf {
@@ -43,6 +52,14 @@ struct Shipment {
     code: String,
     /// The source, lot generation and quantity of each line.
     lines: Vec<(Shelf, usize, u64)>,
+}
+
+/// What an offline device knows of the shelves that it visits.
+struct Visits {
+    /// The age of the database when the device left.
+    earlier_days: usize,
+    /// The balances by shelf and lot generation.
+    balances: BTreeMap<(Shelf, usize), u64>,
 }
 
 /// An unbounded stream of operations on one range of products.
@@ -61,6 +78,7 @@ pub(super) struct FieldOperations {
     open_tasks: VecDeque<Uuid>,
     claimed_tasks: VecDeque<Uuid>,
     shipments: VecDeque<Shipment>,
+    visits: Option<Visits>,
 }
 
 impl FieldOperations {
@@ -71,9 +89,8 @@ impl FieldOperations {
         operations_per_day: usize,
         contested_probability: f64,
     ) -> Self {
-        let create_balances = |product: usize| {
-            let mut generator = ChaCha8Rng::seed_from_u64(product as u64);
-            [(); 2].map(|()| BTreeMap::from([(0, generator.random_range(200..1_000))]))
+        let create_balances = |product| {
+            compute_opening_balances(product).map(|balance| BTreeMap::from([(0, balance)]))
         };
         Self {
             item_ranks: Zipf::new(count_site_items(&catalog).min(products.len())),
@@ -85,11 +102,21 @@ impl FieldOperations {
             open_tasks: VecDeque::new(),
             claimed_tasks: VecDeque::new(),
             shipments: VecDeque::new(),
+            visits: None,
             catalog,
             generator,
             contested_probability,
             products,
         }
+    }
+
+    /// Makes this the stream of a device that went offline after `earlier_days`.
+    pub(super) fn with_visits(self, earlier_days: usize) -> Self {
+        let visits = Some(Visits {
+            earlier_days,
+            balances: BTreeMap::new(),
+        });
+        Self { visits, ..self }
     }
 
     /// Returns an operation for each balance with which the stream starts.
@@ -111,6 +138,9 @@ impl FieldOperations {
         }
         if self.generator.random_bool(self.contested_probability) {
             return self.catalog.sample_contested_fields(&mut self.generator);
+        }
+        if let Some(fields) = self.generate_visit() {
+            return fields;
         }
         let block_length = count_site_items(&self.catalog);
         let block_index = self.generator.random_range(0..self.products.len()) / block_length;
@@ -136,6 +166,41 @@ impl FieldOperations {
         }
     }
 
+    /// May return a delivery to the current lot of another device's shelf, or a count of that lot.
+    fn generate_visit(&mut self) -> Option<String> {
+        let earlier_days = self.visits.as_ref()?.earlier_days;
+        if !self.generator.random_bool(VISIT_PROBABILITY) {
+            return None;
+        }
+        let shelf = Shelf {
+            product: self
+                .generator
+                .random_range(0..count_products(&self.catalog)),
+            side: self.generator.random_range(0..2),
+        };
+        if self.products.contains(&shelf.product) {
+            return None;
+        }
+        let generation = self.compute_later_generation(shelf, earlier_days);
+        let (row, quantity) = (
+            self.format_row(shelf, generation),
+            10 * self.sample_quantity(),
+        );
+        let balance = (self.visits.as_mut()?.balances.entry((shelf, generation))).or_insert(
+            match generation {
+                0 => compute_opening_balances(shelf.product)[shelf.side],
+                _ => 0,
+            },
+        );
+        if self.generator.random_range(0..100) < self.catalog.count_percent {
+            return Some(format!(r#""type":"stock.count",{row},"counted":{balance}"#));
+        }
+        *balance += quantity;
+        Some(format!(
+            r#""type":"stock.receive",{row},"quantity":{quantity}"#
+        ))
+    }
+
     fn get_lots(&mut self, shelf: Shelf) -> &mut BTreeMap<usize, u64> {
         &mut self.balances[shelf.product - self.products.start][shelf.side]
     }
@@ -154,8 +219,13 @@ impl FieldOperations {
 
     /// The lot that suppliers deliver now. Items change their lots on different days.
     fn compute_generation(&self, shelf: Shelf) -> usize {
-        (self.operation_count / self.operations_per_day + self.compute_item(shelf) % LOT_DAYS)
-            / LOT_DAYS
+        self.compute_later_generation(shelf, 0)
+    }
+
+    /// The lot that suppliers deliver `day_count` days from now.
+    fn compute_later_generation(&self, shelf: Shelf, day_count: usize) -> usize {
+        let day = self.operation_count / self.operations_per_day + day_count;
+        (day + self.compute_item(shelf) % LOT_DAYS) / LOT_DAYS
     }
 
     fn format_goods(&self, shelf: Shelf, generation: usize) -> String {

@@ -331,13 +331,19 @@ impl StandardWorkload {
             (product_count as u64 * sum_weights(index) / sum_weights(self.device_count)) as usize
         });
         let start = start.min(product_count - 1);
-        FieldOperations::new(
+        let operations = FieldOperations::new(
             self.catalog.clone(),
             stream.create_generator(self.seed),
             start..end.clamp(start + 1, product_count),
             self.count_device_operations(devices.start) / usize::from(OFFLINE_DAYS),
             contested_fraction,
-        )
+        );
+        match stream {
+            Stream::Device(index) if index >= self.fleet_device_count => {
+                operations.with_visits(self.earlier_days)
+            }
+            _ => operations,
+        }
     }
 
     fn generate_stream(&self, stream: Stream, contested_fraction: f64) -> Lines {

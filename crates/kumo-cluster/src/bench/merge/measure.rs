@@ -9,6 +9,7 @@ use super::Benchmark;
 use super::fault::FaultReport;
 use super::observer::{Observer, Progress, wait_for_arrival, wait_for_peer};
 use super::setup::Setup;
+use crate::bench::finality::{ConfirmedLengths, LengthRecorder};
 use crate::bench::light_camps::{LightCamps, LightConfig, LightReport};
 use crate::bench::probe::{ProbeConfig, ProbeResults, Probes};
 use crate::bench::threads::{
@@ -45,6 +46,8 @@ pub(super) struct Measurement {
     pub(super) heal_time: Instant,
     /// When each node served the merged view.
     pub(super) completion_times: Vec<Instant>,
+    /// What each node served from then until it was idle.
+    pub(super) confirmed_lengths: ConfirmedLengths,
     /// When each device of a truck first served the work that it had missed.
     pub(super) catch_up_times: Vec<Instant>,
     /// A sample of the fleet.
@@ -76,6 +79,7 @@ impl Benchmark {
         let wait_for_peers = cluster.map_clients(cluster.list_nodes(), |client| {
             wait_for_peer(client, min_length, progress.clone())
         });
+        let recorder = LengthRecorder::start(cluster, cluster.list_nodes(), min_length);
         let stride = self.fleet.len().div_ceil(ARRIVAL_SAMPLE_SIZE).max(1);
         let arrival_nodes = Vec::from_iter(self.fleet.iter().copied().rev().step_by(stride));
         let wait_for_arrivals = cluster.map_clients(arrival_nodes.clone(), |client| {
@@ -144,6 +148,7 @@ impl Benchmark {
             settled_time,
             heal_time,
             completion_times,
+            confirmed_lengths: recorder.finish()?,
             arrival_nodes,
             arrival_times,
             catch_up_times,

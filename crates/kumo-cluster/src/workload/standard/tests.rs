@@ -184,3 +184,25 @@ fn live_field_operations_need_no_earlier_entry_id() {
         assert!(parse_operation(line.as_bytes()).is_ok(), "{line}");
     }
 }
+
+#[test]
+fn the_truck_delivers_field_goods_to_rows_that_the_fleet_counts() {
+    let args = WorkloadArgs {
+        data: DataKind::Field,
+        devices: Some(31),
+        missed_operations: Some(100_000),
+        ..WorkloadArgs::default()
+    };
+    let workload = StandardWorkload::new(&args).unwrap();
+    let list_rows = |device_index, expected_type: &str| {
+        let lines = workload.generate_device(device_index);
+        let operations = lines.map(|line| serde_json::from_str::<Value>(&line).unwrap());
+        let rows = operations
+            .filter(|operation| operation["type"] == expected_type)
+            .map(|operation| ["site", "item", "lot"].map(|name| operation[name].to_string()));
+        std::collections::BTreeSet::from_iter(rows)
+    };
+    let (counted_rows, delivered_rows) =
+        (list_rows(0, "stock.count"), list_rows(30, "stock.receive"));
+    assert!(counted_rows.intersection(&delivered_rows).count() >= 5);
+}

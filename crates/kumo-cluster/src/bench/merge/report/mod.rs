@@ -37,6 +37,8 @@ pub(super) struct MergeReport {
     merged_operations: u64,
     missed_operations: u64,
     merge_seconds: f64,
+    /// `None` if the verification failed, or a hub reconciled a row after every node had been idle.
+    final_seconds: Option<f64>,
     fleet_seconds_p50: f64,
     fleet_seconds_p99: f64,
     truck_seconds_max: f64,
@@ -222,6 +224,11 @@ impl Benchmark {
                     .map_or(0.0, |camps| camps.seconds_max),
             );
         let end = measurement.heal_time + std::time::Duration::from_secs_f64(merge_seconds);
+        let final_seconds = verification.as_ref().ok().and_then(|verification| {
+            let time =
+                (measurement.confirmed_lengths).find_completion(verification.reconciled_length)?;
+            Some(merge_seconds.max(measurement.compute_seconds(time)))
+        });
         let fault = measurement.fault.clone().map(|fault| FaultReport {
             restarted_node_seconds: measurement
                 .compute_seconds(measurement.completion_times[fault.node]),
@@ -247,6 +254,7 @@ impl Benchmark {
             merged_operations: setup.backlog_count,
             missed_operations: setup.missed_operation_count,
             merge_seconds,
+            final_seconds,
             fleet_seconds_p50: fleet_seconds.get_percentile(50),
             fleet_seconds_p99: fleet_seconds.get_percentile(99),
             truck_seconds_max: truck_seconds.get_max(),

@@ -24,6 +24,12 @@ impl fmt::Display for MergeReport {
         for Stage { stage, seconds } in &self.timeline {
             writeln!(formatter, "{seconds:8.2} s  {stage}")?;
         }
+        if let Some(seconds) = self.final_seconds {
+            writeln!(
+                formatter,
+                "{seconds:8.2} s  final: every node has the last reconcile"
+            )?;
+        }
         let rows = [self.truck_link.format_row(), self.format_checkpoint_row()]
             .into_iter()
             .chain(self.costs.format_rows())
