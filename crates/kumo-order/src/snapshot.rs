@@ -241,6 +241,13 @@ impl TailSnapshot {
         self.chain.confirmed_length() + counts.sum::<u64>()
     }
 
+    /// The indexes of the held, unconfirmed entries of each log that has any.
+    pub fn iter_held_ranges(&self) -> impl Iterator<Item = (LogId, Range<u64>)> {
+        self.iter_tails()
+            .map(|tail| (tail.id, tail.lengths.confirmed..tail.lengths.held))
+            .filter(|(_, indexes)| !indexes.is_empty())
+    }
+
     /// The number of held entries that `chain`, which is not behind this snapshot's, does not confirm.
     pub fn count_entries_after(&self, chain: &ChainState) -> u64 {
         let tails = self.iter_tails();

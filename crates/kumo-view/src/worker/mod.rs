@@ -4,6 +4,7 @@
 //! rest of the tail, adds the local writes made meanwhile, and publishes. Targets that arrive during a
 //! round are coalesced into the next one, and a target with many checkpoints takes several rounds.
 
+mod bulk_progress;
 mod confirm;
 mod maintenance;
 mod memory_limit;
@@ -55,6 +56,7 @@ pub fn open_view(
         store_generation: 0,
         sync_number: 0,
         tracker: None,
+        is_order_outdated: false,
         max_unrecorded_count: (config.overlay_bytes / UNRECORDED_ENTRY_BYTES) as u64,
         round: None,
         merge_work: ExecutionWork::default(),
@@ -123,6 +125,8 @@ pub struct ViewWorker {
     sync_number: u64,
     /// The overlay is a prefix of this order, apart from what has been confirmed since.
     tracker: Option<OrderTracker>,
+    /// Whether `tracker` lacks the target of the deferred round.
+    is_order_outdated: bool,
     /// A tail of this many entries may exceed the overlay's budget even without undo records.
     max_unrecorded_count: u64,
     round: Option<Round>,

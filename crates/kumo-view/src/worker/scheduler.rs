@@ -1,14 +1,20 @@
 //! Decides when the worker executes a large number of unconfirmed entries.
 //!
 //! Checkpoints and small changes never wait. Large work on the tail waits while later input is likely to make it
-//! obsolete, but a change is published within 1 s, or 4 times the cost of the work. See `journal/views/view-scheduler.md`.
+//! obsolete, but a change is published within 1 s, or 4 times the cost of the work. Only new entries wait longer, while
+//! there is [`BulkProgress`]. See `journal/views/view-scheduler.md`.
 
 use std::{collections::VecDeque, time::Duration};
 
 use kumo_log::Head;
+use kumo_order::TailSnapshot;
+
+use super::bulk_progress::BulkProgress;
 
 /// The limit on the age of a change: the round in progress, the delay and cheap work. The rest of 1 s is slack.
 const PUBLICATION_TIMEOUT: Duration = Duration::from_millis(750);
+/// The limit on the age of a new entry while checkpoints confirm others. The rest of 30 s is slack.
+const BULK_PUBLICATION_TIMEOUT: Duration = Duration::from_secs(25);
 /// Expensive work waits for this multiple of its cost.
 const DELAY_PER_COST: u32 = 2;
 /// Repeated reorders pause for this multiple of their cost, as far as [`compute_max_delay`] allows.
@@ -51,6 +57,7 @@ struct Measurement {
 pub(super) struct ViewScheduler {
     /// Oldest first.
     arrivals: VecDeque<Arrival>,
+    bulk_progress: BulkProgress,
     /// The arrival of the oldest change that the current round has and the published view lacks.
     unpublished_since: Option<Duration>,
     /// The end of the pause that earlier work requires.
@@ -66,6 +73,7 @@ impl ViewScheduler {
     pub fn new() -> Self {
         Self {
             arrivals: VecDeque::new(),
+            bulk_progress: BulkProgress::default(),
             unpublished_since: None,
             pause_end: Duration::ZERO,
             new_entry_count: 0,
@@ -112,6 +120,18 @@ impl ViewScheduler {
         self.arrivals[0].time + compute_max_delay(self.estimate_cost(work))
     }
 
+    /// Returns until when the entries of the last [`Self::schedule_new_entries`] wait because checkpoints are
+    /// confirming a tail of at least `min_entry_count` entries.
+    pub fn schedule_bulk_entries(
+        &mut self,
+        now: Duration,
+        target: &TailSnapshot,
+        min_entry_count: u64,
+    ) -> Duration {
+        let deadline = (self.bulk_progress).record_target(now, target, min_entry_count);
+        deadline.min(self.arrivals[0].time + BULK_PUBLICATION_TIMEOUT)
+    }
+
     pub fn new_entry_count(&self) -> u64 {
         self.new_entry_count
     }
@@ -122,6 +142,7 @@ impl ViewScheduler {
 
     /// Records that the current round includes every entry that waited for its checkpoint.
     pub fn record_full_target(&mut self) {
+        self.bulk_progress = BulkProgress::default();
         let oldest = self.arrivals.drain(..).next().map(|arrival| arrival.time);
         self.unpublished_since = self.unpublished_since.into_iter().chain(oldest).min();
     }

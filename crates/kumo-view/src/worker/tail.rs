@@ -37,7 +37,12 @@ impl ViewWorker {
             self.tracker = None;
         }
         self.discard_replaced_entries();
-        self.update_order()?;
+        // An empty overlay has nothing to undo, so a deferred reorder does not need the order yet.
+        self.is_order_outdated =
+            self.tracker.is_some() && self.overlay.end() == self.confirmed.point().digest.length;
+        if !self.is_order_outdated {
+            self.update_order()?;
+        }
         // A deferred round may be followed at once by one for more checkpoints.
         self.check_deferral(now).map(|_| Step::Busy)
     }
@@ -61,6 +66,9 @@ impl ViewWorker {
                 self.get_round().phase = Phase::Deferred(deadline);
                 return self.run_maintenance(now, Some(deadline));
             }
+        }
+        if std::mem::take(&mut self.is_order_outdated) {
+            self.update_order()?;
         }
         self.maintenance.new_entry_count += self.scheduler.new_entry_count();
         if let Some(limit) = self.find_unrecorded_limit() {
@@ -124,8 +132,9 @@ impl ViewWorker {
 
     /// The entries of the round's order that the overlay lacks.
     pub(super) fn describe_tail_work(&self) -> TailWork {
+        let round = self.round.as_ref().expect("a round is in progress");
         TailWork {
-            entry_count: self.get_order().length() - self.overlay.end(),
+            entry_count: round.target.count_entries() - self.overlay.end(),
             has_records: self.overlay.has_undone_records(),
         }
     }
@@ -133,10 +142,10 @@ impl ViewWorker {
     /// An estimate of the published entries that are neither confirmed nor in the overlay. It is lower if the
     /// overlay has unpublished entries.
     fn count_undone_entries(&self) -> u64 {
-        let (order, published) = (self.get_order(), self.shared.get_published());
-        let chain = order.snapshot().chain();
+        let round = self.round.as_ref().expect("a round is in progress");
+        let (chain, published) = (round.target.chain(), self.shared.get_published());
         let unconfirmed_count = published.map_or(0, |view| view.tail.count_entries_after(chain));
-        unconfirmed_count.saturating_sub(self.overlay.end() - order.confirmed_length())
+        unconfirmed_count.saturating_sub(self.overlay.end() - chain.confirmed_length())
     }
 
     /// Applies the next unconfirmed entries, and publishes once there are no more.

@@ -8,6 +8,9 @@ use super::{Phase, ReplicationState, Round, ViewWorker};
 
 /// One round confirms the entries of at most this many steps, or one checkpoint.
 const MAX_ROUND_STEPS: u64 = 2;
+/// A tail of this multiple of [`min_deferred_entry_count`](crate::ViewConfig::min_deferred_entry_count) waits for as
+/// long as checkpoints confirm it quickly.
+const MIN_BULK_RATIO: u64 = 32;
 
 impl ViewWorker {
     /// Whether to take the newest target now. While a reorder waits, new checkpoints are applied at once, but
@@ -82,9 +85,11 @@ impl ViewWorker {
                 omit_new_entries(base, &target, self.config.min_deferred_entry_count)
         {
             let (heads, is_applied) = (target.compute_heads(None), |head| partial.is_held(head));
-            let deadline = self
-                .scheduler
-                .schedule_new_entries(now, new_count, heads, is_applied);
+            let scheduler = &mut self.scheduler;
+            let min_bulk_count = MIN_BULK_RATIO * self.config.min_deferred_entry_count;
+            let deadline = scheduler
+                .schedule_new_entries(now, new_count, heads, is_applied)
+                .max(scheduler.schedule_bulk_entries(now, &target, min_bulk_count));
             if now < deadline {
                 self.new_entries_deadline = Some(deadline);
                 if base.chain().checkpoint_count() != partial.chain().checkpoint_count() {

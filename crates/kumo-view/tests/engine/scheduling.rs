@@ -102,6 +102,85 @@ fn batches_that_are_confirmed_promptly_are_executed_once_and_checkpoints_never_w
     }
 }
 
+/// Returns a world with a quorum whose node holds a window of 40,000 foreign entries, which its view lacks.
+fn create_bulk_merge() -> World {
+    let mut world = create_world(1, ReplicationState::Confirming);
+    world.confirm_everything();
+    world.append_operations(4, 0, &[[ADD, 2, 1]; 40_000]);
+    run_for(&mut world, SECOND / 4);
+    world
+}
+
+#[test]
+fn a_window_that_takes_seconds_to_confirm_is_executed_once() {
+    let mut world = create_bulk_merge();
+    for index in 0..20 {
+        world.append_operations(2 * (index % 2 + 1), 0, &[[ADD, 2, 1]; 6000]);
+        world.confirm_entries(NEAR, 6000);
+        run_for(&mut world, SECOND / 2);
+        let expected = world.chain().confirmed_length();
+        assert_eq!(world.read(ViewKind::Latest).confirmed_length(), expected);
+        assert_eq!(world.handle.get_status().entries_applied, expected);
+    }
+    let (id, outcomes) = world.write_locally(0, &[[ADD, 3, 1]]).unwrap();
+    assert_eq!(world.get_outcome(id), outcomes[0]);
+    world.confirm_entries(NEAR, 6000);
+    run_for(&mut world, SECOND / 2);
+    assert_eq!(world.get_outcome(id), outcomes[0]);
+    check_converged(&mut world);
+}
+
+#[test]
+fn a_window_is_shown_within_two_seconds_once_its_confirmation_is_slow() {
+    for confirmed_count in [0, 100] {
+        let mut world = create_bulk_merge();
+        world.confirm_entries(NEAR, 6000);
+        for _ in 0..10 {
+            run_for(&mut world, SECOND / 5);
+            if confirmed_count > 0 {
+                world.confirm_entries(NEAR, confirmed_count);
+            }
+        }
+        assert_eq!(world.read(ViewKind::Latest).length(), 40_001);
+    }
+}
+
+#[test]
+fn a_window_is_shown_at_once_without_a_quorum() {
+    let mut world = create_bulk_merge();
+    world.confirm_entries(NEAR, 6000);
+    run_for(&mut world, SECOND / 2);
+    world.set_quorum(false);
+    run_for(&mut world, Duration::ZERO);
+    assert_eq!(world.read(ViewKind::Latest).length(), 40_001);
+}
+
+#[test]
+fn a_backlog_is_shown_within_a_second_while_only_other_entries_are_confirmed() {
+    let mut world = create_bulk_merge();
+    for _ in 0..3 {
+        world.append_operations(3, 0, &[[ADD, 1, 1]; 10_000]);
+        world.confirm_entries(FAR, 10_000);
+        run_for(&mut world, SECOND / 4);
+    }
+    assert_eq!(world.read(ViewKind::Latest).length(), 70_001);
+}
+
+#[test]
+fn an_entry_that_a_bulk_merge_never_confirms_is_shown_within_thirty_seconds() {
+    let mut world = create_bulk_merge();
+    // The other side lacks this entry, and confirms its own entries, which this side holds first.
+    let id = world.append_operations(2, 0, &[[ADD, 3, 1]]);
+    for index in 0..30 {
+        world.append_operations(3, 0, &[[ADD, 1, 1]; 7000]);
+        world.deliver_runs(NEAR, 1);
+        run_for(&mut world, SECOND / 100);
+        world.confirm_entries(FAR, if index == 0 { 6500 } else { 7000 });
+        run_for(&mut world, SECOND / 100 * 99);
+    }
+    assert!(world.get_outcome(id).is_applied());
+}
+
 #[test]
 fn checkpoints_that_confirm_the_tail_interrupt_its_execution() {
     let mut world = create_world(1, ReplicationState::NoQuorum);
