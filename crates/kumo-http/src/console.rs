@@ -57,6 +57,7 @@ const FILES: &[(&str, &str, &str)] = &[
     embed_file!("receiving.js", "text/javascript"),
     embed_file!("redraw.js", "text/javascript"),
     embed_file!("reports.js", "text/javascript"),
+    embed_file!("results.js", "text/javascript"),
     embed_file!("sheet.js", "text/javascript"),
     embed_file!("shipments.js", "text/javascript"),
     embed_file!("signin.js", "text/javascript"),

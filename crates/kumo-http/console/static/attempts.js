@@ -10,7 +10,15 @@ import { getNodeTime, recordClocks } from "./clock.js";
 import { dateMovements, isCountedSince, MAX_UNDATED_AGE_MS } from "./counts.js";
 import { discardFigures } from "./figures.js";
 import { recordWrite } from "./receipts.js";
-import { describeNotes } from "./text.js";
+import {
+  addLateAttempt,
+  addResult,
+  addUnseenReceipt,
+  addUnseenResult,
+  describeAttempt,
+  listLateAttempts,
+  removeResults,
+} from "./results.js";
 
 /**
  * @typedef {{path: string, body: Record<string, any>, description: string, row?: object, figureSet?: import("./figures.js").FigureSet}} WriteRequest `row` is what `body` acts on. `figureSet` is discarded once `body` is saved.
@@ -26,9 +34,6 @@ import { describeNotes } from "./text.js";
 
 const ATTEMPTS_KEY = "kumo.attempts";
 const KEY_TIMEOUT_MS = 1000;
-const RESULTS_KEY = "kumo.results";
-const LATE_ATTEMPTS_KEY = "kumo.lateAttempts";
-const UNSENT_WRITES_KEY = "kumo.unsentWrites";
 
 /** From the last status response. @type {NodeState | undefined} */
 let currentNode;
@@ -79,69 +84,6 @@ export function listAttempts() {
   return JSON.parse(localStorage.getItem(ATTEMPTS_KEY) ?? "[]");
 }
 
-/** Returns the messages about attempts whose result was decided outside their dialog. @returns {string[]} */
-export function listResults() {
-  return JSON.parse(localStorage.getItem(RESULTS_KEY) ?? "[]");
-}
-
-/** @param {string} message */
-export function addResult(message) {
-  localStorage.setItem(RESULTS_KEY, JSON.stringify([...new Set([...listResults(), message])]));
-}
-
-/** @param {string} prefix */
-export function removeResults(prefix) {
-  localStorage.setItem(RESULTS_KEY, JSON.stringify(listResults().filter((message) => !message.startsWith(prefix))));
-}
-
-/** Stores the result of the dialog `dialogId` for the case that its page ends now, or without `message` removes it. @param {string} dialogId @param {string} [message] */
-export function setUnsentWrite(dialogId, message) {
-  const messages = JSON.parse(localStorage.getItem(UNSENT_WRITES_KEY) ?? "{}");
-  localStorage.setItem(UNSENT_WRITES_KEY, JSON.stringify({ ...messages, [dialogId]: message }));
-}
-
-/** Moves the writes that an earlier page has not sent to the results. A dialog that still sends one withdraws that. */
-export function reportUnsentWrites() {
-  Object.values(JSON.parse(localStorage.getItem(UNSENT_WRITES_KEY) ?? "{}")).forEach(addResult);
-  localStorage.removeItem(UNSENT_WRITES_KEY);
-}
-
-/** Includes the notes, which may be all that distinguishes two attempts. @param {Attempt} attempt */
-export function describeAttempt({ description, body }) {
-  const notes = describeNotes(body);
-  return notes ? `${description} (${notes})` : description;
-}
-
-export function clearResults() {
-  localStorage.removeItem(RESULTS_KEY);
-  localStorage.removeItem(LATE_ATTEMPTS_KEY);
-}
-
-/** Returns the saved attempts that only the banner has reported. The user may have missed that. @returns {Attempt[]} */
-export function listLateAttempts() {
-  return JSON.parse(localStorage.getItem(LATE_ATTEMPTS_KEY) ?? "[]");
-}
-
-/** Reports that `attempt`, whose dialog is closed, is saved. @param {Attempt} attempt */
-export function addLateAttempt(attempt) {
-  addResult(`Saved once: ${describeAttempt(attempt)}.`);
-  localStorage.setItem(LATE_ATTEMPTS_KEY, JSON.stringify([...listLateAttempts(), attempt]));
-}
-
-/** @param {Attempt} attempt */
-export function removeLateAttempt(attempt) {
-  localStorage.setItem(LATE_ATTEMPTS_KEY, JSON.stringify(listLateAttempts().filter(({ key }) => key !== attempt.key)));
-}
-
-/** Withdraws "Saved once" for an earlier write that equals the new write `attempt`. @param {Attempt} attempt */
-export function removeSavedOnceResult(attempt) {
-  const results = listResults().filter((message) => message !== `Saved once: ${describeAttempt(attempt)}.`);
-  localStorage.setItem(RESULTS_KEY, JSON.stringify(results));
-  listLateAttempts()
-    .filter((other) => describeAttempt(other) === describeAttempt(attempt))
-    .forEach(removeLateAttempt);
-}
-
 /**
  * Returns a key that the node issues. A random one is as safe and only makes the entry larger, so it serves for other
  * routes, and for a node that does not answer.
@@ -181,6 +123,12 @@ export function isSameRequest(first, second) {
 /** @param {Attempt} attempt */
 export function discardAttempt(attempt) {
   removeAttempts((other) => isSameRequest(other, attempt));
+}
+
+/** @param {Attempt} attempt */
+function discardUnsavedAttempt(attempt) {
+  if (attempt.dialogId) addUnseenResult(attempt.dialogId, `Not saved: ${describeAttempt(attempt)}.`);
+  discardAttempt(attempt);
 }
 
 /** Ignores what the node may normalize in a name. @param {Attempt} attempt @param {HistoryItem} entry */
@@ -320,6 +268,7 @@ async function postAttempt(attempt, dialogId, isFirstRequest = false) {
       else addResult(`Saved once: ${saved}. It replaces the interrupted attempt: ${earlier}.`);
     } else if (other.dialogId !== dialogId) addLateAttempt(other);
   }
+  if (dialogId) addUnseenReceipt(dialogId, attempt);
   removeAttempts(({ key }) => key === attempt.key);
   return true;
 }
@@ -343,8 +292,10 @@ export async function sendAttempt(attempt, ownAttempts = []) {
       error instanceof ApiError && error.isPossiblySaved && isFinalRefusal(error) && attempt.path === "/v1/operations";
     if (!firstAttempt || !(isFinal || (isInconclusive && (await mayBeInHistory(firstAttempt))))) throw error;
     const doubt = await describeDoubt(firstAttempt);
-    if (doubt) addResult(doubt);
-    discardAttempt(attempt);
+    if (doubt) {
+      addResult(doubt);
+      discardAttempt(attempt);
+    } else discardUnsavedAttempt(attempt);
     throw doubt ? new UnknownResultError(doubt, firstAttempt, error) : error;
   }
 }
@@ -352,18 +303,17 @@ export async function sendAttempt(attempt, ownAttempts = []) {
 /** Leaves a failed retry in storage. @param {Attempt} attempt @param {Attempt[]} ownAttempts */
 async function storeAndPostAttempt(attempt, ownAttempts) {
   const storedAttempts = listAttempts();
-  const isEqual = (/** @type {Attempt} */ other) => isSameRequest(other, attempt);
-  const storedAttempt = storedAttempts.find(isEqual);
+  const storedAttempt = storedAttempts.find((other) => isSameRequest(other, attempt));
   const isRetry = storedAttempt !== undefined;
   if (isRetry) await dateOldAttempt(storedAttempt);
   else localStorage.setItem(ATTEMPTS_KEY, JSON.stringify([...storedAttempts, attempt]));
   try {
     if (await postAttempt(attempt, attempt.dialogId, !isRetry)) return;
   } catch (error) {
-    if (isRefusal(error) && !isRetry) removeAttempts(isEqual);
+    if (isRefusal(error) && !isRetry) discardUnsavedAttempt(attempt);
     throw error;
   }
-  if (!isRetry) removeAttempts(isEqual);
+  if (!isRetry) discardUnsavedAttempt(attempt);
   // The key is in use, so these requests save nothing. Only the saved one gets a receipt.
   for (const other of [...ownAttempts, ...storedAttempts]) {
     if (other.key === attempt.key && (await postAttempt(other, attempt.dialogId))) throw new SupersededError(other);

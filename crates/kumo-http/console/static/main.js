@@ -2,7 +2,7 @@
 
 /** @import {Status} from "./api.js" */
 import { getJson, saveToken, saveTokenIfAccepted } from "./api.js";
-import { recordStatus, reportUnsentWrites } from "./attempts.js";
+import { recordStatus } from "./attempts.js";
 import { renderCatalogue } from "./catalogue.js";
 import { formatEarliestUtcDate, formatUtcDate } from "./clock.js";
 import { renderConflicts } from "./conflicts.js";
@@ -17,6 +17,7 @@ import { renderPeople } from "./people.js";
 import { renderRecentWrites } from "./receipts.js";
 import { patchChildren, redrawPage, suspendButtons } from "./redraw.js";
 import { renderReport } from "./reports.js";
+import { reportUnseenResults, reportUnsentWrites } from "./results.js";
 import { renderShipments } from "./shipments.js";
 import { getAccounts, refreshAccounts } from "./signin.js";
 import { renderStocktake } from "./stocktake.js";
@@ -278,11 +279,13 @@ window.addEventListener("hashchange", () => {
   cursors = [];
   refreshAll();
 });
-for (const type of ["pageshow", "storage"]) window.addEventListener(type, showAttempts);
-setWriteListener(() => {
+for (const type of ["focus", "pageshow", "storage"]) window.addEventListener(type, showAttempts);
+setWriteListener(async () => {
   writeCount++;
-  return refreshAll();
+  await refreshAll();
+  return status?.state === "ready" && rendered.viewVersion !== "";
 });
 reportUnsentWrites();
+reportUnseenResults();
 consumeLinkToken();
 pollStatus();

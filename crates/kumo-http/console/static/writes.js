@@ -6,11 +6,7 @@
 /** @import {Field} from "./fields.js" */
 import { ApiError, generateName, generateShipmentCode } from "./api.js";
 import {
-  addLateAttempt,
-  addResult,
-  clearResults,
   createKey,
-  describeAttempt,
   discardAttempt,
   getCurrentNode,
   isFinalRefusal,
@@ -18,15 +14,9 @@ import {
   isRefusal,
   isSameRequest,
   listAttempts,
-  listLateAttempts,
-  listResults,
   refreshCurrentNode,
-  removeLateAttempt,
-  removeResults,
-  removeSavedOnceResult,
   SupersededError,
   sendAttempt,
-  setUnsentWrite,
   UnknownResultError,
 } from "./attempts.js";
 import { getNodeTime, measureElapsedMs, readClocks } from "./clock.js";
@@ -44,6 +34,20 @@ import {
   suggestNames,
 } from "./names.js";
 import { isDisplaced, patchChildren, redrawPage, suspendButtons } from "./redraw.js";
+import {
+  addResult,
+  addUnseenResult,
+  describeAttempt,
+  dismissResults,
+  listLateAttempts,
+  listResults,
+  markResultsDisplayed,
+  removeLateAttempt,
+  removeResults,
+  removeSavedOnceResult,
+  reportUnseenResults,
+  setUnsentWrite,
+} from "./results.js";
 import { checkScannedQuantities } from "./sheet.js";
 import { requireSignIn } from "./signin.js";
 import { describeMessage, describeOperation, describeReason, isolateName } from "./text.js";
@@ -77,9 +81,9 @@ function checkQuantities(body) {
   return quantity && `The quantity ${Math.abs(quantity)} looks like a barcode.`;
 }
 
-export let refreshPage = async () => {};
+export let refreshPage = async () => false;
 
-/** @param {() => Promise<void>} listener Redraws the page after a write. */
+/** @param {() => Promise<boolean>} listener Redraws the page after a write, and returns whether it could. */
 export function setWriteListener(listener) {
   refreshPage = listener;
 }
@@ -123,10 +127,7 @@ export function showAttempts() {
       text,
       createButton(label, () => suspendButtons(container, action())),
     );
-  const dismissResults = () => {
-    clearResults();
-    return showAttempts();
-  };
+  if (document.hasFocus()) reportUnseenResults();
   return redrawPage(() => {
     const lines = (getCurrentNode() ? listAttempts() : []).map((attempt) =>
       isOfCurrentNode(attempt)
@@ -138,8 +139,16 @@ export function showAttempts() {
             return showAttempts();
           }),
     );
-    if (listResults().length > 0) lines.push(createLine(listResults().join(" "), "Dismiss", dismissResults));
+    const results = listResults();
+    const dismissDisplayedResults = () => {
+      dismissResults(results);
+      return showAttempts();
+    };
+    if (results.length > 0) lines.push(createLine(results.join(" "), "Dismiss", dismissDisplayedResults));
+    const previousText = container.textContent;
     patchChildren(container, lines);
+    // A tap that was aimed at "Retry", or at earlier results, must not dismiss a new one.
+    if (results.some((message) => !previousText?.includes(message))) suspendButtons(container);
   });
 }
 
@@ -242,6 +251,7 @@ class WriteDialog {
     // The user may have closed it with Escape during the request.
     if (!this.#dialog.isConnected) document.body.append(this.#dialog);
     openDialog(this.#dialog);
+    if (message.length > 0) markResultsDisplayed(this.#id);
   }
 
   submitForm() {
@@ -288,9 +298,8 @@ class WriteDialog {
       setUnsentWrite(this.#id);
       removeResults(this.#unsentMessage);
       await sendAttempt(attempt, [...this.#attempts, ...this.#inheritedAttempts]);
-      if (this.#isDismissed) addLateAttempt(attempt);
-      else if (repeatedAttempt?.key !== attempt.key) removeSavedOnceResult(attempt);
-      else if (this.#write.fields.length > 0) return this.#offerSecondWrite(attempt);
+      if (repeatedAttempt?.key !== attempt.key) removeSavedOnceResult(attempt);
+      else if (this.#write.fields.length > 0 && !this.#isDismissed) return this.#offerSecondWrite(attempt);
     } catch (error) {
       const isExpected = isRefusal(error) && this.#write.expectedReasons?.includes(error.code);
       if (isExpected && !this.#skipsPrecheck && !this.#isDismissed) {
@@ -302,17 +311,24 @@ class WriteDialog {
         this.showDialog(message, this.#createOverride(error, attempt));
       return;
     } finally {
+      // The dialog shows a question or an error instead of sending the write.
+      if (this.#isChecking && this.#attempts.length === 0 && this.#dialog.open)
+        addUnseenResult(this.#id, this.#unsentMessage);
       this.#isChecking = false;
       setUnsentWrite(this.#id);
+      if (this.#isDismissed && !this.#dialog.open) reportUnseenResults(this.#id);
       showAttempts();
     }
     this.#dialog.remove();
     if (!this.#isDismissed) this.#write.onSaved?.(attempt.body);
-    await refreshPage();
+    if (await refreshPage()) return markResultsDisplayed(this.#id);
+    reportUnseenResults(this.#id);
+    await showAttempts();
   }
 
   /** @param {Record<string, any>} values */
   #startChecking(values) {
+    reportUnseenResults();
     // The dialog has been opened again, and its values may have changed.
     if (this.#unsentMessage) removeResults(this.#unsentMessage);
     const texts = Object.values(values).map((value) => isolateName(String(value)));
@@ -433,13 +449,13 @@ class WriteDialog {
   }
 
   /** Only the user knows whether `attempt` was a retry or a second, equal write. @param {Attempt} attempt */
-  #offerSecondWrite(attempt) {
+  async #offerSecondWrite(attempt) {
     this.#startSecondWrite(attempt);
     this.#setLabels("Save a second one", "Close", this.#cancelButton);
     this.showDialog(
       `This equals an interrupted write, so the two are saved as one: ${describeAttempt(attempt)}. If you entered it again as a retry, press Close.`,
     );
-    return refreshPage();
+    await refreshPage();
   }
 
   /** @param {string} saveLabel @param {string} cancelLabel */

@@ -90,6 +90,10 @@ async function saveAndClose() {
     const alert = document.querySelector("dialog .sticky [role=alert]");
     return !alert || alert.textContent?.includes("saved as one");
   });
+  if (await findButton(page, "Close").isVisible()) await findButton(page, "Close").tap();
+  // An action on the page acknowledges the result, so that an equal movement is a new one.
+  await page.locator("#page:not([aria-disabled=true])").waitFor();
+  await openTab("Stock");
   await page.reload();
 }
 
