@@ -21,6 +21,8 @@ type Work = Box<dyn FnOnce() -> LocalWork + Send>;
 pub(super) struct ComputePools {
     /// For work that confirmation or other nodes wait for.
     pub urgent: ComputePool,
+    /// For decoding the camps' backlogs, which votes must not wait for.
+    pub admission: ComputePool,
     /// For work that only the view waits for.
     pub view: ComputePool,
 }
@@ -31,13 +33,14 @@ impl ComputePools {
         let urgent_count = core_count.min(MAX_URGENT_THREAD_COUNT);
         Self {
             urgent: ComputePool::new(shared, Priority::Normal, urgent_count),
+            admission: ComputePool::new(shared, Priority::Normal, urgent_count.div_ceil(2)),
             view: ComputePool::new(shared, Priority::View, 1),
         }
     }
 
     /// Waits for the work that is running. The node must have been stopped.
     pub fn join_threads(self) {
-        for pool in [self.urgent, self.view] {
+        for pool in [self.urgent, self.admission, self.view] {
             drop(pool.sender);
             // A panic has already been recorded as the node's failure.
             pool.threads

@@ -124,6 +124,7 @@ impl Core {
                 };
                 let pool = match job {
                     MessageJob::Urgent(_) => &mut self.compute_pools.urgent,
+                    MessageJob::ForAdmission(_) => &mut self.compute_pools.admission,
                     MessageJob::ForView(_) => &mut self.compute_pools.view,
                 };
                 pool.submit_work(move || LocalWork::PreparedMessage {

@@ -6,7 +6,10 @@ use kumo_log::{Payload, codec};
 
 use crate::{
     context::{
-        Context, confirmers::ConfirmerRole, environment::Environment, storage::ChainStorage,
+        Context,
+        confirmers::{ConfirmerRole, is_linked_to_majority},
+        environment::Environment,
+        storage::ChainStorage,
     },
     local_log::{
         readiness::Readiness,
@@ -16,6 +19,10 @@ use crate::{
 
 /// How long a confirmer must have had no majority before it anchors.
 const OUTAGE_DELAY: Duration = Duration::from_secs(2);
+/// The same if it lost the majority under load. A busy or paused majority would get the anchored entries too.
+const LOADED_OUTAGE_DELAY: Duration = Duration::from_secs(10);
+/// The same under load, for as long as it has links to a majority. It starts again when those links open.
+const LINKED_OUTAGE_DELAY: Duration = Duration::from_secs(30);
 /// How long work is gathered for one anchor: the least, the addition per member and the most.
 const MIN_INTERVAL: Duration = Duration::from_millis(40);
 const INTERVAL_PER_MEMBER: Duration = Duration::from_micros(800);
@@ -29,6 +36,9 @@ const RANK_DELAY: Duration = Duration::from_secs(2);
 #[derive(Debug)]
 pub(crate) struct Anchoring {
     quorum_seen_at: Duration,
+    /// Whether the fleet was under load at that time.
+    was_loaded: bool,
+    majority_linked_at: Option<Duration>,
     /// Since when unanchored work has been held with no new anchor.
     waiting_since: Option<Duration>,
     anchored_count: u64,
@@ -38,14 +48,28 @@ impl Anchoring {
     pub fn new(now: Duration) -> Self {
         Self {
             quorum_seen_at: now,
+            was_loaded: false,
+            majority_linked_at: None,
             waiting_since: None,
             anchored_count: 0,
         }
     }
 
+    /// From when the lack of a majority counts as an outage. Anchors return credit and send the tail to the camps, so
+    /// they would add to an overload.
+    fn compute_outage_time(&self, is_loaded: bool) -> Duration {
+        match self.majority_linked_at.filter(|_| is_loaded) {
+            Some(linked_at) => linked_at.max(self.quorum_seen_at) + LINKED_OUTAGE_DELAY,
+            None if self.was_loaded => self.quorum_seen_at + LOADED_OUTAGE_DELAY,
+            None => self.quorum_seen_at + OUTAGE_DELAY,
+        }
+    }
+
+    /// `is_loaded` says whether the fleet has a large backlog.
     pub fn advance(
         &mut self,
         role: ConfirmerRole,
+        is_loaded: bool,
         context: &mut Context,
         writer: &mut LocalWriter,
         readiness: &Readiness,
@@ -58,8 +82,10 @@ impl Anchoring {
             self.waiting_since = None;
         }
         if role.is_confirming || !role.is_confirmer {
-            self.quorum_seen_at = now;
+            (self.quorum_seen_at, self.was_loaded) = (now, is_loaded);
         }
+        self.majority_linked_at = is_linked_to_majority(&context.storage, &context.peers)
+            .then(|| self.majority_linked_at.unwrap_or(now));
         // A confirmer that is behind would anchor work that may be confirmed already.
         let is_behind = !readiness.has_view();
         if counts.unanchored == 0 || self.quorum_seen_at == now || is_behind {
@@ -77,7 +103,7 @@ impl Anchoring {
             _ => (MIN_INTERVAL + INTERVAL_PER_MEMBER * member_count).min(MAX_INTERVAL),
         };
         let waiting_since = *self.waiting_since.get_or_insert(now);
-        let first_at = (waiting_since + interval).max(self.quorum_seen_at + OUTAGE_DELAY);
+        let first_at = (waiting_since + interval).max(self.compute_outage_time(is_loaded));
         if context.env.is_due(first_at + RANK_DELAY * rank) {
             self.waiting_since = Some(now);
             write_anchor(&mut context.storage, writer, &mut context.env);

@@ -9,12 +9,13 @@ use std::{cmp::Reverse, time::Duration};
 
 use kumo_confirm::Confirmer;
 use kumo_log::PublicKey;
-use kumo_sync::{
-    replication::{Peer, Peers},
-    topology::LinkKind,
-};
+use kumo_sync::replication::{Peer, Peers};
 
-use crate::context::{Context, confirmers::ConfirmerRole, storage::ChainStorage};
+use crate::context::{
+    Context,
+    confirmers::{ConfirmerRole, is_linked_to_majority},
+    storage::ChainStorage,
+};
 
 /// The wait for confirmers that have no link yet, per unit of the greatest known weight: about what
 /// executing an entry again costs.
@@ -177,11 +178,6 @@ pub(crate) fn compute_reported_weight(role: ConfirmerRole, storage: &ChainStorag
     let weight = storage.graph().get_max_anchor_weight();
     let shift = (u64::BITS - weight.leading_zeros()).saturating_sub(REPORTED_WEIGHT_BITS);
     weight >> shift << shift
-}
-
-fn is_linked_to_majority(storage: &ChainStorage, peers: &Peers) -> bool {
-    let mesh = (peers.iter()).filter(|(_, peer)| peer.kind == LinkKind::Mesh);
-    mesh.count() + 1 >= storage.chain().confirmers().majority()
 }
 
 /// The weight that each linked confirmer reports. It counts as 0 if that confirmer lacks

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kumo_log::PublicKey;
-use kumo_sync::replication::Peers;
+use kumo_sync::{replication::Peers, topology::LinkKind};
 
 use crate::context::storage::ChainStorage;
 
@@ -23,4 +23,10 @@ pub(crate) fn has_confirmer_link(storage: &ChainStorage, peers: &Peers) -> bool 
     peers
         .iter()
         .any(|(_, peer)| !peer.is_silent && storage.is_confirmer(&peer.key))
+}
+
+/// Whether this confirmer and those that it has live links to are a majority.
+pub(crate) fn is_linked_to_majority(storage: &ChainStorage, peers: &Peers) -> bool {
+    let mesh = (peers.iter()).filter(|(_, peer)| peer.kind == LinkKind::Mesh && !peer.is_silent);
+    mesh.count() + 1 >= storage.chain().confirmers().majority()
 }

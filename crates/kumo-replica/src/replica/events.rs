@@ -173,11 +173,9 @@ impl Replica {
                 page.into_inner(),
             ),
             JobOutput::Pack(slot, pack) => self.confirmation.finish_pack_job(slot, pack),
-            JobOutput::Replication(output) => self.replicator.finish_job(
-                self.confirmation.get_role(&context.env),
-                context,
-                output.into_inner(),
-            ),
+            JobOutput::Replication(output) => {
+                self.replicator.finish_job(context, output.into_inner())
+            }
             JobOutput::RetiredLogs(output) => self.retired_logs.finish_job(
                 context,
                 self.snapshots.next_chain().is_some(),

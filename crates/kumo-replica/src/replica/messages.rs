@@ -141,12 +141,9 @@ impl Replica {
                 self.membership.handle_probe_reply(context, reply)
             }
             Message::Probe(_) | Message::ProbeReply(_) => {}
-            message => self.replicator.handle_message(
-                self.confirmation.get_role(&context.env),
-                context,
-                &self.writer,
-                (link, message),
-            ),
+            message => self
+                .replicator
+                .handle_message(context, &self.writer, (link, message)),
         }
     }
 
@@ -176,6 +173,9 @@ impl Replica {
             }
             Topic::MEMBERSHIP_PROOF => {
                 (self.member_updates.proofs).handle_message(context, link, body.decode()?)
+            }
+            Topic::ADMISSION if is_member => {
+                (self.replicator).handle_admission_message(link, body.decode()?)
             }
             Topic::UNCERTIFIED_END if is_participant => {
                 self.replicator

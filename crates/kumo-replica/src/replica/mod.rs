@@ -201,6 +201,12 @@ impl Replica {
         self.replicator.set_min_stream_entries(entry_count.into());
     }
 
+    /// Replaces [`DEFAULT_WINDOW_ENTRIES`](kumo_sync::replication::admission::DEFAULT_WINDOW_ENTRIES), so that a
+    /// simulation reaches that limit with few entries.
+    pub fn set_admission_window(&mut self, entry_count: u64) {
+        self.replicator.set_admission_window(entry_count);
+    }
+
     /// Replaces the default settings. Call it before the view's worker runs.
     pub fn set_snapshot_config(&mut self, config: SnapshotConfig) {
         self.snapshots.set_config(config);

@@ -81,6 +81,8 @@ pub struct Status {
     pub merges: Vec<crate::SiteMerge>,
     /// The entries that are held and not confirmed.
     pub unconfirmed_entry_count: u64,
+    /// On a confirmer, [`Peers::get_fleet_backlog`](kumo_sync::replication::Peers::get_fleet_backlog).
+    pub fleet_backlog_count: u64,
     /// The entries of this node that are not confirmed.
     pub own_unconfirmed_count: u64,
     /// The entries that wait for their dependencies.
@@ -254,6 +256,7 @@ impl StatusSources<'_> {
             );
         }
         status.unconfirmed_entry_count = counts.held;
+        status.fleet_backlog_count = self.context.peers.get_fleet_backlog();
         status.own_unconfirmed_count = self.count_own_unconfirmed(storage);
         status.staged_entry_count = counts.staged;
         status.merges = self.fleet.list_merges(storage, &self.context.env);

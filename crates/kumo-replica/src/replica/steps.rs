@@ -69,7 +69,7 @@ impl Replica {
                 self.confirmation.get_role(&context.env),
                 context,
                 &self.writer,
-                &self.view,
+                (&self.view, self.readiness.has_view()),
             ),
             Step::DisplaceLeader => {
                 self.confirmation.displace_leader(context);
@@ -106,6 +106,7 @@ impl Replica {
             }
             Step::WriteAnchor => self.anchoring.advance(
                 self.confirmation.get_role(&context.env),
+                self.replicator.is_fleet_loaded(&context.peers),
                 context,
                 &mut self.writer,
                 &self.readiness,

@@ -11,8 +11,7 @@ use kumo_order::{Graph, RunStatus};
 use kumo_store::StoreError;
 use kumo_sync::{
     replication::{
-        Access, BatchError, EntryExchange, LogRange, Message, Peers, Subscriptions,
-        admission::{AdmissionQueue, Deferred, Load},
+        Access, BatchError, EntryExchange, Message, Peers, Subscriptions,
         coded_intake::{CodedIntake, StreamDecoder},
         quotas::{QuotaError, Quotas, find_linked_logs},
         stored_logs::StoredLogs,
@@ -21,17 +20,18 @@ use kumo_sync::{
 };
 
 use crate::{
-    context::{
-        Context, confirmers::ConfirmerRole, environment::Environment, event::Event,
-        storage::ChainStorage,
-    },
+    context::{Context, environment::Environment, event::Event, storage::ChainStorage},
     local_log::{writer::LocalWriter, written_chain::build_position_record},
-    replication::{message_jobs::ReplicationJobOutput, retired_logs::record_unknown_logs},
+    replication::{
+        admission_gate::{Admission, AdmissionGate},
+        message_jobs::ReplicationJobOutput,
+        retired_logs::record_unknown_logs,
+    },
 };
 
 #[derive(Default)]
 pub(crate) struct EntryReceiver {
-    admission: AdmissionQueue,
+    pub gate: AdmissionGate,
     coded_streams: CodedIntake,
     quotas: Quotas,
     /// Whether the exchange may still track entries that have been confirmed.
@@ -78,68 +78,37 @@ impl EntryReceiver {
 
     pub fn remove_link(&mut self, link: LinkId) {
         self.coded_streams.remove_link(link);
+        self.gate.remove_link(link);
     }
 
     pub fn handle_chain_change(&mut self) {
         self.has_stale_sessions = true;
     }
 
-    /// Passes the end of a transfer to `exchange`, after the batches of `link` that wait for admission.
-    pub fn handle_want_completed(
-        &mut self,
-        now: Duration,
-        exchange: &mut EntryExchange,
-        logs: &StoredLogs<'_>,
-        link: LinkId,
-        sequence: u64,
-        ranges: Vec<LogRange>,
-    ) {
-        if self.admission.has_link(link) {
-            let item = Deferred::WantCompleted { sequence, ranges };
-            self.admission.push_message(now, link, item, &[]);
-        } else {
-            exchange.handle_want_completed(now, link, sequence, ranges, logs);
-        }
-    }
-
     /// Stores the runs of `batch` that are admitted now, and queues it if it has others.
     pub fn receive_batch(
         &mut self,
-        role: ConfirmerRole,
         context: &mut Context,
         exchange: &mut EntryExchange,
-        (link, batch): (LinkId, ReceivedBatch),
-        measure_load: impl FnOnce(&Context) -> Load,
+        link: LinkId,
+        batch: ReceivedBatch,
     ) {
         let is_from_device = (context.peers.get(link))
             .is_some_and(|peer| peer.access == Access::Member && peer.kind != LinkKind::Mesh);
-        let directory =
-            (is_from_device && role.is_confirming).then(|| read_directory(&batch.bytes));
-        let (now, directory) = (
-            context.env.now(),
-            directory.and_then(Result::ok).unwrap_or_default(),
-        );
-        let flags =
-            (self.admission).select_admitted_runs(now, link, &directory, || measure_load(context));
-        if !flags.contains(&false) {
+        if !is_from_device {
             return self.admit_batch(context, exchange, link, batch);
         }
-        let ReceivedBatch { bytes, verified } = batch;
-        let runs = directory
-            .iter()
-            .zip(&flags)
-            .filter_map(|(run, is_admitted)| (!is_admitted).then_some(run));
-        let is_verified = verified.is_some();
-        let message = Deferred::Batch {
-            bytes: bytes.clone(),
-            is_verified,
+        let (graph, now) = (context.storage.graph(), context.env.now());
+        let flags = match self.gate.select_runs(now, graph, link, &batch) {
+            Admission::Whole => return self.admit_batch(context, exchange, link, batch),
+            Admission::Queued(flags) => flags,
+            Admission::Refused(flags) => {
+                refuse_batch(exchange, &mut context.env, link, &batch.bytes);
+                flags
+            }
         };
-        if !self
-            .admission
-            .push_message(now, link, message, &Vec::from_iter(runs))
-        {
-            refuse_batch(exchange, &mut context.env, link, &bytes);
-        }
+        let ReceivedBatch { bytes, verified } = batch;
+        let is_verified = verified.is_some();
         if flags.contains(&true)
             && let Some(batch) = verified.or_else(|| Batch::decode(bytes).ok())
         {
@@ -147,20 +116,6 @@ impl EntryReceiver {
             let (bytes, verified) = (part.bytes().clone(), is_verified.then_some(part));
             self.admit_batch(context, exchange, link, ReceivedBatch { bytes, verified });
         }
-    }
-
-    /// Takes the next deferred message if it is due.
-    pub fn poll_deferred(
-        &mut self,
-        context: &mut Context,
-        measure_load: impl FnOnce(&Context) -> Load,
-    ) -> Option<(LinkId, Deferred)> {
-        let now = context.env.now();
-        let item = self.admission.pop_message(now, || measure_load(context));
-        if item.is_none() {
-            context.env.wake_at(self.admission.get_deadline(now));
-        }
-        item
     }
 
     /// The batch is stored also if its sender has left meanwhile, which may be for days.
@@ -324,8 +279,11 @@ impl EntryReceiver {
             return Ok(());
         }
         let batch = retain_runs(batch, &selection);
-        self.admission
-            .record_stored(context.env.now(), batch.runs());
+        // The link of a deferred batch may have closed.
+        let is_from_device = source.is_some_and(|link| {
+            (context.peers.get(link)).is_none_or(|peer| peer.kind != LinkKind::Mesh)
+        });
+        (self.gate).record_stored(context.env.now(), batch.runs(), is_from_device);
         let new_logs = batch
             .runs()
             .iter()
@@ -398,6 +356,9 @@ impl EntryReceiver {
             exchange.record_anchored(&context.peers, &anchored_logs);
         }
         let deadline = exchange.advance(context.env.now(), &mut context.peers, &mut logs);
+        context.env.wake_at(deadline);
+        let deadline =
+            (self.gate).send_reports(context.env.now(), &mut context.peers, exchange, &logs);
         context.env.wake_at(deadline);
         while let Some(task) = exchange.poll_encode_task() {
             let database = context.env.database();

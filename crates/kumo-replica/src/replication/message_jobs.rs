@@ -36,6 +36,8 @@ const ENTRIES_PER_SIGNATURE: u64 = 200;
 pub enum MessageJob {
     /// Confirmation or other nodes wait for it.
     Urgent(Job),
+    /// Its entries then wait for credit, so it must not delay the confirmation that returns credit.
+    ForAdmission(Job),
     /// Only this node's view waits for it.
     ForView(Job),
 }
@@ -43,7 +45,7 @@ pub enum MessageJob {
 impl MessageJob {
     /// Does the work.
     pub fn run(self) -> JobResult {
-        let (Self::Urgent(job) | Self::ForView(job)) = self;
+        let (Self::Urgent(job) | Self::ForAdmission(job) | Self::ForView(job)) = self;
         job.run()
     }
 }

@@ -2,6 +2,7 @@
 //!
 //! `kumo_sync` decides what to request and send. The parts of this module verify, store and read the data.
 
+pub(crate) mod admission_gate;
 pub(crate) mod bundle;
 pub(crate) mod checkpoint_intake;
 pub(crate) mod checkpoint_supply;
@@ -28,14 +29,14 @@ use kumo_order::Graph;
 use kumo_sync::{
     replication::{
         Access, BatchError, CheckpointItem, EntryExchange, Message, Peers, Subscriptions,
-        admission::{Deferred, Load},
+        admission::{AdmissionMessage, Deferred},
         checkpoint_limits::check_message_limits,
         merged_checkpoints::create_placeholder,
         stored_logs::StoredLogs,
     },
     topology::LinkId,
 };
-use kumo_view::{ViewHandle, ViewKind};
+use kumo_view::ViewHandle;
 
 use crate::{
     MessageJob, RequestError,
@@ -67,27 +68,6 @@ pub(crate) struct Replicator {
     checkpoint_intake: CheckpointIntake,
     checkpoint_supply: CheckpointSupply,
     fork_search: ForkSearch,
-    /// On a confirmer, the confirmed length of its view.
-    applied_length: Option<u64>,
-}
-
-/// Without a majority nothing is confirmed, so no batch waits.
-fn measure_load(
-    role: ConfirmerRole,
-    context: &Context,
-    supply: &CheckpointSupply,
-    subscriptions: &Subscriptions,
-    applied_length: Option<u64>,
-) -> Load {
-    if !role.is_confirming {
-        return Load::default();
-    }
-    let length = context.storage.chain().confirmed_length();
-    Load {
-        held_count: context.storage.graph().counts().held,
-        unsent_count: supply.compute_slow_subscriber_lag(length, &context.peers, subscriptions),
-        unapplied_count: length.saturating_sub(applied_length.unwrap_or(length)),
-    }
 }
 
 impl Replicator {
@@ -105,6 +85,26 @@ impl Replicator {
 
     pub fn set_min_stream_entries(&mut self, entry_count: u64) {
         self.exchange.set_min_stream_entries(entry_count);
+    }
+
+    pub fn set_admission_window(&mut self, entry_count: u64) {
+        self.entry_receiver.gate.set_window(entry_count);
+    }
+
+    /// Whether so many entries are unconfirmed that a lost quorum may be due to them.
+    pub fn is_fleet_loaded(&self, peers: &Peers) -> bool {
+        self.entry_receiver.gate.is_fleet_loaded(peers)
+    }
+
+    pub fn handle_admission_message(&mut self, link: LinkId, message: AdmissionMessage) {
+        match message {
+            AdmissionMessage::UploadPaused(is_paused) => {
+                self.exchange.set_upload_paused(link, is_paused)
+            }
+            AdmissionMessage::Backlog(entry_count) => {
+                (self.entry_receiver.gate).handle_backlog_report(link, entry_count)
+            }
+        }
     }
 
     pub fn set_confirmer(&mut self, is_confirmer: bool) {
@@ -185,22 +185,16 @@ impl Replicator {
         role: ConfirmerRole,
         context: &mut Context,
         writer: &LocalWriter,
-        view: &ViewHandle,
+        (view, has_view): (&ViewHandle, bool),
     ) {
-        if role.is_confirming {
-            self.applied_length = view
-                .read(ViewKind::Confirmed)
-                .map(|reader| reader.confirmed_length());
-        }
-        while let Some((link, item)) = self.entry_receiver.poll_deferred(context, |context| {
-            measure_load(
-                role,
-                context,
-                &self.checkpoint_supply,
-                &self.subscriptions,
-                self.applied_length,
-            )
-        }) {
+        let length = context.storage.chain().confirmed_length();
+        self.entry_receiver.gate.unsent_count = (self.checkpoint_supply)
+            .compute_slow_subscriber_lag(length, &context.peers, &self.subscriptions)
+            .filter(|_| role.is_confirming);
+        (self.entry_receiver.gate).update_role(role, view, has_view);
+        while let Some((link, item)) =
+            (self.entry_receiver.gate).poll_deferred(context.storage.graph(), &mut context.env)
+        {
             match item {
                 Deferred::Batch { bytes, is_verified } => {
                     let verified = is_verified
@@ -320,7 +314,6 @@ impl Replicator {
 
     pub fn handle_message(
         &mut self,
-        role: ConfirmerRole,
         context: &mut Context,
         writer: &LocalWriter,
         (link, message): (LinkId, Message),
@@ -344,7 +337,6 @@ impl Replicator {
         let logs = StoredLogs::new(context.storage.graph_mut(), writer.durable_lengths());
         match message {
             Message::Batch(bytes) => self.handle_batch(
-                role,
                 context,
                 link,
                 ReceivedBatch {
@@ -359,7 +351,7 @@ impl Replicator {
                 &logs,
             ),
             Message::WantCompleted { sequence, ranges } => {
-                self.entry_receiver.handle_want_completed(
+                self.entry_receiver.gate.handle_want_completed(
                     context.env.now(),
                     &mut self.exchange,
                     &logs,
@@ -433,12 +425,7 @@ impl Replicator {
         }
     }
 
-    pub fn finish_job(
-        &mut self,
-        role: ConfirmerRole,
-        context: &mut Context,
-        output: ReplicationJobOutput,
-    ) {
+    pub fn finish_job(&mut self, context: &mut Context, output: ReplicationJobOutput) {
         use ReplicationJobOutput::*;
         match output {
             EncodedUpload(batch) => {
@@ -457,11 +444,11 @@ impl Replicator {
             } => {
                 if context.peers.get(link).is_some() {
                     self.checkpoint_intake.merged_stream.store_decoder(decoder);
-                    self.finish_job(role, context, CompletedPacks { link, items });
+                    self.finish_job(context, CompletedPacks { link, items });
                 }
             }
             InvalidMessage { link, error } => context.env.close_link(link, &error),
-            VerifiedBatch { link, batch } => self.handle_batch(role, context, link, batch),
+            VerifiedBatch { link, batch } => self.handle_batch(context, link, batch),
             CompletedPacks { link, items } => self.checkpoint_intake.handle_checkpoints(
                 context,
                 &mut self.subscriptions,
@@ -471,7 +458,7 @@ impl Replicator {
             EarlyMessage(link, result) => {
                 (self.checkpoint_intake.early.job_link).take_if(|other| *other == link);
                 if let JobOutput::Replication(output) = *result.0 {
-                    self.finish_job(role, context, output.into_inner());
+                    self.finish_job(context, output.into_inner());
                 }
             }
             DecodedBatch { link, .. } | DecodedCheckpoint { link, .. }
@@ -486,7 +473,7 @@ impl Replicator {
                     .store_decoder(context.env.now(), link, index, *decoder);
                 for batch in batches {
                     let (bytes, verified) = (batch.bytes().clone(), Some(batch));
-                    self.handle_batch(role, context, link, ReceivedBatch { bytes, verified });
+                    self.handle_batch(context, link, ReceivedBatch { bytes, verified });
                 }
             }
             DecodedCheckpoint {
@@ -568,29 +555,8 @@ impl Replicator {
         })
     }
 
-    fn handle_batch(
-        &mut self,
-        role: ConfirmerRole,
-        context: &mut Context,
-        link: LinkId,
-        batch: ReceivedBatch,
-    ) {
-        let measure_load = |context: &Context| {
-            measure_load(
-                role,
-                context,
-                &self.checkpoint_supply,
-                &self.subscriptions,
-                self.applied_length,
-            )
-        };
-        (self.entry_receiver).receive_batch(
-            role,
-            context,
-            &mut self.exchange,
-            (link, batch),
-            measure_load,
-        );
+    fn handle_batch(&mut self, context: &mut Context, link: LinkId, batch: ReceivedBatch) {
+        (self.entry_receiver).receive_batch(context, &mut self.exchange, link, batch);
     }
 
     /// See [`Replica::prepare_message`](crate::Replica::prepare_message).
@@ -625,7 +591,7 @@ impl Replicator {
             }
             Message::CodedBatch { index, bytes } if is_next && !bytes.is_empty() => {
                 prepare_coded_batch(&self.entry_receiver, &context.env, link, index, bytes)
-                    .map(MessageJob::Urgent)
+                    .map(MessageJob::ForAdmission)
             }
             Message::Checkpoints(items) if is_next && self.subscriptions.is_source(link) => {
                 check_message_limits(&items).ok()?;

@@ -5,9 +5,7 @@ use kumo_sync::{
 };
 
 use super::*;
-use crate::{
-    context::confirmers::ConfirmerRole, local_log::writer::LocalWriter, replication::Replicator,
-};
+use crate::{local_log::writer::LocalWriter, replication::Replicator};
 
 fn create_batch(node: &mut Fixture) -> Batch {
     Batch::encode(vec![write_first_run(
@@ -29,7 +27,7 @@ pub(super) fn exchange_messages(
     let context = &mut node.context;
     let writer = LocalWriter::new(node.view.clone(), &mut context.env);
     for message in messages {
-        replicator.handle_message(ConfirmerRole::default(), context, &writer, (link, message));
+        replicator.handle_message(context, &writer, (link, message));
     }
     replicator.exchange_entries(context, &writer);
     node.take_messages()

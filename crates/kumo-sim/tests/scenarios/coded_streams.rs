@@ -63,14 +63,14 @@ fn a_coded_upload_continues_after_each_lost_link() -> TestResult {
 
 #[test]
 fn senders_beyond_the_limit_of_streams_fall_back_to_plain_batches() -> TestResult {
-    let mut cluster = create_backlogs(10, 1_000)?;
+    let mut cluster = create_backlogs(18, 1_000)?;
     cluster.heal_network();
-    for (sender, receiver) in (1..=10).flat_map(|node| (1..=10).map(move |other| (node, other))) {
+    for (sender, receiver) in (1..=18).flat_map(|node| (1..=18).map(move |other| (node, other))) {
         cluster.block_direction(sender, receiver);
     }
-    cluster.run_until(TIMEOUT, |cluster| sum_stock(cluster, 10, "north") == 10_000)?;
+    cluster.run_until(TIMEOUT, |cluster| sum_stock(cluster, 18, "north") == 18_000)?;
     assert!(count_events(&cluster, "stream refused") > 0);
-    check_merge(&mut cluster, 1, 10_000)
+    check_merge(&mut cluster, 1, 18_000)
 }
 
 #[test]

@@ -16,7 +16,7 @@ use super::BatchError;
 use crate::topology::LinkId;
 
 /// The most streams that a node decodes at once. Further senders fall back to plain batches.
-const MAX_STREAMS: usize = 8;
+const MAX_STREAMS: usize = 16;
 /// A stream without a batch for this long may be replaced by a new one.
 const EVICTION_TIMEOUT: Duration = Duration::from_secs(60);
 /// The most entry bytes of one coded batch, which bounds the time of decoding it.

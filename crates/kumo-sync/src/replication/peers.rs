@@ -209,6 +209,7 @@ pub struct Transmit {
 #[derive(Debug, Default)]
 pub struct Peers {
     is_download_paused: bool,
+    fleet_backlog: u64,
     peers: BTreeMap<LinkId, Peer>,
     local: Status,
     route: Option<LinkId>,
@@ -226,6 +227,17 @@ impl Peers {
     /// See [`set_download_paused`](Self::set_download_paused).
     pub fn is_download_paused(&self) -> bool {
         self.is_download_paused
+    }
+
+    /// On a confirmer, the unconfirmed entries that it holds, or that camps have announced to any confirmer. It is an
+    /// estimate: a stolen key can announce any number, and entries that several confirmers are offered count for each.
+    pub fn get_fleet_backlog(&self) -> u64 {
+        self.fleet_backlog
+    }
+
+    /// Sets the result of [`Self::get_fleet_backlog`].
+    pub fn set_fleet_backlog(&mut self, entry_count: u64) {
+        self.fleet_backlog = entry_count;
     }
 
     /// Adds a link, or changes its kind.

@@ -32,6 +32,8 @@ impl Topic {
     pub const FLEET: Self = Self(8);
     /// Whether a non-member's import of a bundle is unfinished.
     pub const IMPORT_NOTICE: Self = Self(9);
+    /// Pauses of uploads, and the size of each confirmer's backlog.
+    pub const ADMISSION: Self = Self(10);
 }
 
 /// The type of the messages of one [`Topic`].

@@ -11,7 +11,9 @@ use super::path_hint::PathHint;
 const MIN_WINDOW_BYTES: u64 = 8 << 10;
 const INITIAL_WINDOW_BYTES: u64 = 32 << 10;
 const MAX_WINDOW_BYTES: u64 = 16 << 20;
-/// The smallest window on a LAN or between hubs, where a delay is a busy peer and not a queue.
+/// The smallest window between distant hubs. Their links share an uplink, where a vote waits behind the sum of all windows.
+const MIN_MESH_WINDOW_BYTES: u64 = 16 << 10;
+/// The smallest window on a LAN, where a delay is a busy peer and not a queue.
 const FAST_LINK_WINDOW_BYTES: u64 = 512 << 10;
 /// A link with a shorter round trip is a LAN.
 const MAX_LAN_ROUND_TRIP: Duration = Duration::from_millis(10);
@@ -88,8 +90,10 @@ impl Window {
 
     fn compute_size(&self) -> u64 {
         let base = self.base_round_trip.unwrap_or(MAX_LAN_ROUND_TRIP);
-        let min_size = if self.is_mesh || base < MAX_LAN_ROUND_TRIP {
+        let min_size = if base < MAX_LAN_ROUND_TRIP {
             FAST_LINK_WINDOW_BYTES
+        } else if self.is_mesh {
+            MIN_MESH_WINDOW_BYTES
         } else if self.is_rate_known {
             MIN_WINDOW_BYTES
         } else {

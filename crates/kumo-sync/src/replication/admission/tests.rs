@@ -1,14 +1,69 @@
-use super::*;
-use crate::test_support::{STOLEN, append_run, create_graph, open_log};
+use std::cell::RefCell;
+
+use super::{usage::MAX_USAGE, *};
+use crate::{
+    replication::{Access, Message},
+    test_support::{STOLEN, append_run, create_graph, open_log},
+    topology::LinkKind,
+};
 
 const NOW: Duration = Duration::ZERO;
+const LATER: Duration = Duration::from_secs(3_600);
 const LINK: LinkId = LinkId(1);
+const CONFIRMER_COUNT: usize = 3;
+/// The credit of one confirmer for backlogs, and for fresh writes.
+const BACKLOG_SHARE: u64 = DEFAULT_WINDOW_ENTRIES / 3 - FRESH_SHARE;
+const FRESH_SHARE: u64 = DEFAULT_WINDOW_ENTRIES / 3 / 8;
 
-fn create_load(held_count: u64, unsent_count: u64) -> impl Fn() -> Load {
-    move || Load {
-        held_count,
-        unsent_count: Some(unsent_count),
-        unapplied_count: 0,
+/// A queue, and the lengths of the one log that uses its credit.
+#[derive(Default)]
+struct Fixture {
+    queue: AdmissionQueue,
+    lengths: RefCell<LogLengths>,
+    unapplied_count: u64,
+}
+
+impl Fixture {
+    /// Holds `entry_count` admitted entries.
+    fn with_intake(entry_count: u64, is_fresh: bool) -> Self {
+        let mut fixture = Self::default();
+        let log = create_run(9, 1).log;
+        (fixture.queue.credit).charge_entries(log, 0..entry_count, entry_count, is_fresh);
+        fixture.lengths.replace(LogLengths {
+            held: entry_count,
+            stored: entry_count,
+            ..LogLengths::default()
+        });
+        fixture
+    }
+
+    fn with_load<T>(&mut self, action: impl FnOnce(&mut AdmissionQueue, Load<'_>) -> T) -> T {
+        let load = Load {
+            confirmer_count: CONFIRMER_COUNT,
+            unapplied_count: self.unapplied_count,
+            unsent_count: None,
+            get_lengths: &|_| *self.lengths.borrow(),
+        };
+        action(&mut self.queue, load)
+    }
+
+    fn select_runs(&mut self, now: Duration, runs: &[RunInfo]) -> Vec<bool> {
+        self.with_load(|queue, load| queue.select_admitted_runs(now, LINK, runs, load))
+    }
+
+    fn pop_link(&mut self, now: Duration) -> Option<LinkId> {
+        let item = self.with_load(|queue, load| queue.pop_message(now, Some(load)));
+        item.map(|(link, _)| link)
+    }
+
+    fn push_batch(&mut self, link: LinkId, writer_index: u8, byte_count: usize) -> bool {
+        let (bytes, is_verified) = (vec![0; byte_count].into(), true);
+        let message = Deferred::Batch { bytes, is_verified };
+        (self.queue).push_message(NOW, link, message, &[&create_run(writer_index, 1024)])
+    }
+
+    fn add_usage(&mut self, writer_index: u8, usage: u32) {
+        (self.queue.usages).add_usage(NOW, PublicKey([writer_index; 32]), usage);
     }
 }
 
@@ -20,101 +75,142 @@ fn create_run(writer_index: u8, entry_count: u64) -> RunInfo {
     run
 }
 
-fn push_batch(
-    queue: &mut AdmissionQueue,
-    link: LinkId,
-    writer_index: u8,
-    byte_count: usize,
-) -> bool {
-    let (bytes, is_verified) = (vec![0; byte_count].into(), true);
-    let message = Deferred::Batch { bytes, is_verified };
-    queue.push_message(NOW, link, message, &[&create_run(writer_index, 1024)])
-}
-
-fn set_usage(queue: &mut AdmissionQueue, writer_index: u8, usage: u32) {
-    (queue.usage_ends).insert(PublicKey([writer_index; 32]), USAGE_DECAY_INTERVAL * usage);
-}
-
 #[test]
-fn a_backlog_waits_for_the_camps_or_the_interval_and_other_logs_overtake_it() {
-    let (mut queue, full) = (AdmissionQueue::default(), create_load(0, WINDOW_ENTRIES));
+fn a_backlog_waits_for_credit_and_other_logs_overtake_it() {
     let backlog = [create_run(0, 1024)];
-    let load = create_load(0, WINDOW_ENTRIES - 1);
-    assert_eq!(
-        queue.select_admitted_runs(NOW, LINK, &backlog, load),
-        [true]
-    );
-    for _ in 0..2 {
-        assert_eq!(
-            queue.select_admitted_runs(NOW, LINK, &backlog, &full),
-            [false]
-        );
-        push_batch(&mut queue, LINK, 0, 1);
-    }
-    let runs = [create_run(0, 1), create_run(1, 1)];
-    assert_eq!(
-        queue.select_admitted_runs(NOW, LINK, &runs, &full),
-        [false, true]
-    );
+    let mut fixture = Fixture::with_intake(BACKLOG_SHARE - 1, false);
+    assert_eq!(fixture.select_runs(NOW, &backlog), [true]);
 
-    assert_eq!(queue.pop_message(NOW, &full), None);
-    let time = queue.get_deadline(NOW);
-    assert!(queue.pop_message(time, &full).is_some());
-    assert_eq!(queue.pop_message(time, &full), None);
-    assert!(queue.pop_message(time, Load::default).is_some());
+    let mut fixture = Fixture::with_intake(BACKLOG_SHARE, false);
+    assert_eq!(fixture.select_runs(NOW, &backlog), [false]);
+    fixture.push_batch(LINK, 0, 1);
+    let runs = [create_run(0, 1), create_run(1, 1)];
+    assert_eq!(fixture.select_runs(NOW, &runs), [false, true]);
+
+    assert_eq!(fixture.pop_link(NOW), None);
+    fixture.lengths.borrow_mut().anchored = 1;
+    assert_eq!(fixture.pop_link(NOW), Some(LINK));
+    let queue = &fixture.queue;
     assert_eq!(
-        (queue.get_deadline(time), queue.byte_count),
+        (queue.get_deadline(NOW), queue.byte_count),
         (Duration::MAX, 0)
     );
 }
 
 #[test]
-fn entries_that_other_confirmers_have_admitted_use_the_window() {
-    let (mut queue, full) = (AdmissionQueue::default(), create_load(WINDOW_ENTRIES, 0));
-    push_batch(&mut queue, LINK, 0, 1);
-    assert_eq!(queue.pop_message(LOCAL_STALL_INTERVAL, &full), None);
-    assert!(queue.pop_message(MAX_ADMISSION_INTERVAL, &full).is_some());
+fn neither_time_nor_a_full_queue_returns_credit() {
+    let mut fixture = Fixture::with_intake(BACKLOG_SHARE, false);
+    assert!(fixture.push_batch(LINK, 0, MAX_QUEUED_BYTES));
+    assert!(!fixture.push_batch(LinkId(2), 1, 1));
+    assert_eq!(fixture.pop_link(LATER), None);
 }
 
 #[test]
-fn a_lagging_view_delays_a_backlog_on_fast_links() {
-    let runs = [create_run(0, 1024)];
-    for (unapplied_count, expected) in [(200_000, true), (300_000, false)] {
-        let measure_load = || Load {
-            unapplied_count,
-            ..Load::default()
-        };
-        let flags = AdmissionQueue::default().select_admitted_runs(NOW, LINK, &runs, measure_load);
-        assert_eq!(flags, [expected]);
+fn staged_and_discarded_entries_use_no_credit_until_they_are_held() {
+    let (mut fixture, backlog) = (
+        Fixture::with_intake(BACKLOG_SHARE, false),
+        [create_run(0, 1024)],
+    );
+    for (held, stored, expected) in [
+        (0, BACKLOG_SHARE, true),
+        (BACKLOG_SHARE, BACKLOG_SHARE, false),
+        (0, 0, true),
+        (BACKLOG_SHARE, BACKLOG_SHARE, true),
+    ] {
+        fixture.lengths.replace(LogLengths {
+            held,
+            stored,
+            ..LogLengths::default()
+        });
+        assert_eq!(fixture.select_runs(NOW, &backlog), [expected]);
     }
+}
+
+#[test]
+fn large_entries_use_credit_by_their_bytes() {
+    let mut fixture = Fixture::default();
+    fixture.queue.set_window(3 * 1024);
+    let mut log = open_log(&create_graph(), STOLEN, 0);
+    let run = append_run(&mut log, &[], &[0; 64 << 10]);
+    fixture.queue.record_stored(NOW, &[run], true);
+    fixture.lengths.replace(LogLengths {
+        held: 1,
+        stored: 1,
+        ..LogLengths::default()
+    });
+    assert_eq!(fixture.select_runs(NOW, &[create_run(1, 1024)]), [false]);
+}
+
+#[test]
+fn fresh_writes_beyond_their_credit_use_that_of_backlogs() {
+    for (entry_count, expected) in [
+        (FRESH_SHARE, true),
+        (FRESH_SHARE + BACKLOG_SHARE - 1, true),
+        (FRESH_SHARE + BACKLOG_SHARE, false),
+    ] {
+        let mut fixture = Fixture::with_intake(entry_count, true);
+        assert_eq!(fixture.select_runs(NOW, &[create_run(0, 1)]), [expected]);
+    }
+}
+
+#[test]
+fn a_lagging_view_slows_a_backlog_and_does_not_stop_it() {
+    let mut fixture = Fixture::default();
+    (0..4).for_each(|_| assert!(fixture.push_batch(LINK, 0, 1)));
+    fixture.unapplied_count = DEFAULT_WINDOW_ENTRIES - 1;
+    assert_eq!([NOW; 2].map(|now| fixture.pop_link(now)), [Some(LINK); 2]);
+    fixture.unapplied_count = DEFAULT_WINDOW_ENTRIES;
+    assert_eq!(fixture.pop_link(NOW), None);
+    let time = fixture.queue.get_deadline(NOW);
+    assert_eq!(
+        [time; 2].map(|now| fixture.pop_link(now)),
+        [Some(LINK), None]
+    );
 }
 
 #[test]
 fn a_heavy_writer_is_admitted_last_and_cannot_overflow_the_queue() {
-    let mut queue = AdmissionQueue::default();
-    set_usage(&mut queue, 1, MAX_USAGE);
-    set_usage(&mut queue, 2, 8_000);
-    assert!(push_batch(&mut queue, LinkId(1), 1, MAX_QUEUED_BYTES / 2));
-    assert!(!push_batch(&mut queue, LinkId(1), 1, 1));
+    let mut fixture = Fixture::default();
+    fixture.add_usage(1, MAX_USAGE);
+    fixture.add_usage(2, 8_000);
+    assert!(fixture.push_batch(LinkId(1), 1, MAX_QUEUED_BYTES / 2));
+    assert!(!fixture.push_batch(LinkId(1), 1, 1));
     for index in [2, 3] {
-        assert!(push_batch(&mut queue, LinkId(index.into()), index, 1));
+        assert!(fixture.push_batch(LinkId(index.into()), index, 1));
     }
-    let load = create_load(0, WINDOW_ENTRIES / 2);
-    let links = std::iter::from_fn(|| queue.pop_message(NOW, &load)).map(|(link, _)| link);
-    assert_eq!(Vec::from_iter(links), [LinkId(3), LinkId(2)]);
-    assert!(queue.pop_message(NOW, Load::default).is_some());
+    let links = std::iter::from_fn(|| fixture.pop_link(NOW));
+    assert_eq!(Vec::from_iter(links), [3, 2, 1].map(LinkId));
 }
 
 #[test]
 fn a_single_write_is_fresh_again_within_seconds_of_its_writers_backlog() {
-    let (mut queue, full) = (AdmissionQueue::default(), create_load(WINDOW_ENTRIES, 0));
-    let run = append_run(&mut open_log(&create_graph(), STOLEN, 0), &[], &[]);
-    (0..MAX_USAGE).for_each(|_| queue.record_stored(NOW, std::slice::from_ref(&run)));
+    let mut fixture = Fixture::with_intake(BACKLOG_SHARE, false);
+    fixture.add_usage(0, MAX_USAGE);
     for (seconds, expected) in [(1, false), (3, true)] {
         let now = Duration::from_secs(seconds);
-        assert_eq!(
-            queue.select_admitted_runs(now, LINK, &[RunInfo::from(&run)], &full),
-            [expected]
-        );
+        assert_eq!(fixture.select_runs(now, &[create_run(0, 1)]), [expected]);
     }
+}
+
+#[test]
+fn a_link_is_paused_until_half_of_its_waiting_bytes_are_admitted() {
+    let (mut fixture, mut peers) = (Fixture::default(), Peers::default());
+    let key = PublicKey([0; 32]);
+    peers.insert(NOW, LINK, key, LinkKind::Downstream, Access::Member);
+    let mut poll_pause = |fixture: &mut Fixture| {
+        fixture.queue.update_pauses(&mut peers);
+        Message::decode(&peers.poll_transmit()?.bytes).ok()
+    };
+    let [pause, resumption] =
+        [true, false].map(|is_paused| Some(AdmissionMessage::UploadPaused(is_paused).to_message()));
+    let pauses = [(); 5].map(|()| {
+        fixture.push_batch(LINK, 0, MAX_LINK_BYTES / 4);
+        poll_pause(&mut fixture)
+    });
+    assert_eq!(pauses, [None, None, None, pause, None]);
+    let resumptions = [(); 5].map(|()| {
+        fixture.pop_link(NOW);
+        poll_pause(&mut fixture)
+    });
+    assert_eq!(resumptions, [None, None, None, resumption, None]);
 }

@@ -7,7 +7,7 @@ use kumo_log::{EntryId, Head, LogId};
 use super::{EntryExchange, LocalLogs, MESH_DELAY};
 use crate::{
     fetch::{Backoff, RequestTracker},
-    replication::{Access, LogRange, Message, Peers},
+    replication::{Access, LogRange, Message, Peer, Peers},
     topology::{LinkId, LinkKind},
 };
 
@@ -18,6 +18,9 @@ const RETRY_DELAY: Backoff = Backoff::new(Duration::from_millis(250), Duration::
 /// How long a confirmer waits for another's offer before it fetches this many entries from a camp.
 const LONG_TAIL_DELAY: Duration = Duration::from_secs(2);
 const LONG_TAIL_ENTRY_COUNT: u64 = 1 << 19;
+
+/// An upload that delivers nothing for this long counts as abandoned in the fleet's backlog.
+const UPLOAD_PROGRESS_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// An outstanding `Want` for one log.
 #[derive(Clone, Copy, Debug)]
@@ -70,6 +73,37 @@ impl EntryExchange {
             log: *log,
             length: state.offer.end,
         })
+    }
+
+    /// The unconfirmed entries that devices offer. Those that are not stored count only while their upload makes
+    /// progress, or while it waits for this node, which `is_waiting` says.
+    pub fn count_offered_entries(
+        &self,
+        now: Duration,
+        peers: &Peers,
+        is_waiting: impl Fn(LinkId) -> bool,
+        local: &impl LocalLogs,
+    ) -> u64 {
+        let mut counts = BTreeMap::new();
+        for (link, session) in &self.sessions {
+            let is_device =
+                |peer: &&Peer| peer.kind != LinkKind::Mesh && peer.access == Access::Member;
+            let Some(peer) = peers.get(*link).filter(is_device) else {
+                continue;
+            };
+            let progress_at = session.wants.progress_at().max(peer.bulk_progress_at);
+            let is_active = is_waiting(*link) || now < progress_at + UPLOAD_PROGRESS_TIMEOUT;
+            for (log, state) in &session.logs {
+                let available = local.get_available(log);
+                let end = match is_active && local.get_first_missing(log).is_some() {
+                    true => state.offer.end,
+                    false => state.offer.end.min(available.end),
+                };
+                let count: &mut u64 = counts.entry(log).or_default();
+                *count = end.saturating_sub(available.start).max(*count);
+            }
+        }
+        counts.into_values().fold(0, u64::saturating_add)
     }
 
     /// Whether a linked peer offers the entry `id`.

@@ -1,13 +1,17 @@
 //! Decides when a follower sends its entries only to the leader, which then pushes them to the other confirmers.
 //!
-//! The leader's proposal takes that same path, so the detour delays no confirmation. A follower therefore needs no
-//! proof that its uplink is slow: it sends a copy to every confirmer only while all copies fit into a budget.
+//! The leader's uplink cannot carry every confirmer's copies, so only a follower whose own uplink has proved slow does
+//! that, once its copies exceed a budget. Until its uplink is measured, a follower sends a backlog to the leader first.
 
 use std::{collections::BTreeMap, time::Duration};
 
 use kumo_log::LogId;
 
-use super::{LocalLogs, mesh_upload::is_usable, session::Session};
+use super::{
+    LocalLogs,
+    mesh_uplink::{UplinkSpeed, is_usable},
+    session::{Session, is_fresh_range},
+};
 use crate::{
     replication::{Message, Peers},
     topology::LinkId,
@@ -24,8 +28,10 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(20);
 
 #[derive(Debug, Default)]
 pub(super) struct LeaderUpload {
-    /// The link to the leader, while it is the only receiver.
-    receiver: Option<LinkId>,
+    /// The link to the leader, while that forwards the entries.
+    forwarder: Option<LinkId>,
+    /// The link to the leader, while a backlog on it measures the uplink.
+    probed_link: Option<LinkId>,
     /// When the budget has paid for all copies, including those that the leader has sent instead.
     budget_used_until: Duration,
     /// The ends of the unconfirmed entries that only the leader was to get.
@@ -62,13 +68,19 @@ fn find_leader_link(peers: &Peers) -> Option<LinkId> {
 }
 
 impl LeaderUpload {
+    /// The link to the leader, while no other confirmer gets batches.
     pub fn receiver(&self) -> Option<LinkId> {
-        self.receiver
+        self.forwarder.or(self.probed_link)
+    }
+
+    /// The link to the leader, while no other confirmer is offered entries.
+    pub fn get_forwarder(&self) -> Option<LinkId> {
+        self.forwarder
     }
 
     /// Records a batch that was sent to a confirmer.
     pub fn record_batch(&mut self, now: Duration, peers: &Peers, byte_count: usize) {
-        let copy_count = self.receiver.map_or(1, |_| count_mesh_links(peers));
+        let copy_count = self.forwarder.map_or(1, |_| count_mesh_links(peers));
         let duration = compute_copy_duration(peers, (byte_count * copy_count) as u64);
         self.budget_used_until =
             (self.budget_used_until.max(now) + duration).min(now + 2 * BURST_DURATION);
@@ -79,13 +91,30 @@ impl LeaderUpload {
         &mut self,
         now: Duration,
         peers: &mut Peers,
+        speed: UplinkSpeed,
         sessions: &BTreeMap<LinkId, Session>,
         local: &impl LocalLogs,
     ) -> Duration {
         let leader = find_leader_link(peers)
             .filter(|_| now >= self.suspended_until && count_mesh_links(peers) > 1);
-        let receiver = leader.filter(|_| self.check_demand(now, peers, sessions, local));
-        let previous = std::mem::replace(&mut self.receiver, receiver);
+        self.probed_link = leader.filter(|link| {
+            let Some((peer, session)) = peers.get(*link).zip(sessions.get(link)) else {
+                return false;
+            };
+            let pending_count = session
+                .pending
+                .values()
+                .map(|range| range.end - range.start);
+            speed == UplinkSpeed::Unknown
+                && match self.probed_link == Some(*link) {
+                    true => session.is_sending(peer),
+                    false => !is_fresh_range(&(0..pending_count.sum())),
+                }
+        });
+        let receiver = leader.filter(|_| {
+            speed == UplinkSpeed::Slow && self.check_demand(now, peers, sessions, local)
+        });
+        let previous = std::mem::replace(&mut self.forwarder, receiver);
         for (link, is_enabled) in [(previous, false), (receiver, true)] {
             if let Some(link) = link.filter(|_| previous != receiver) {
                 peers.send(link, &Message::ForwardBatches(is_enabled));
@@ -124,7 +153,7 @@ impl LeaderUpload {
             *end = indexes.end.max(*end);
         }
         self.unconfirmed_count = self.remove_confirmed(local);
-        if self.receiver.is_none() {
+        if self.forwarder.is_none() {
             let duration = compute_copy_duration(peers, pending_count * ENTRY_BYTES);
             return self.budget_used_until.max(now) + duration > now + BURST_DURATION;
         }

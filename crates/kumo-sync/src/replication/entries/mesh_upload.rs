@@ -5,16 +5,15 @@
 
 use std::time::Duration;
 
-use super::{EntryExchange, LocalLogs};
+use super::{
+    EntryExchange, LocalLogs,
+    mesh_uplink::{MAX_SLOW_RATE, MIN_SLOW_ROUND_TRIP, UplinkSpeed, is_usable},
+};
 use crate::{
     replication::{Peer, Peers},
     topology::{LinkId, LinkKind},
 };
 
-/// Below this many bytes per second, a mesh link is slow.
-const MAX_SLOW_RATE: u64 = 256 << 10;
-/// Until its rate is measured, a mesh link with this round trip is taken for a slow satellite link.
-const MIN_SLOW_ROUND_TRIP: Duration = Duration::from_millis(500);
 /// The pending entries that make a backlog if every mesh link is slow.
 const MIN_SLOW_BACKLOG_ENTRIES: u64 = 256;
 /// The same if some link may be fast. A batch of a merge has fewer, and so reaches all confirmers without delay.
@@ -50,10 +49,6 @@ fn is_slow(peer: &Peer) -> bool {
     }
 }
 
-pub(super) fn is_usable(peer: &Peer) -> bool {
-    peer.kind == LinkKind::Mesh && !peer.is_silent
-}
-
 impl Peers {
     /// Whether several confirmers are behind this node's uplink, and no measurement has shown that to be fast.
     pub fn may_share_slow_uplink(&self) -> bool {
@@ -75,7 +70,12 @@ impl EntryExchange {
             |upload: Option<MeshUpload>| upload.is_some_and(|upload| upload.is_exclusive);
         let was_exclusive = is_exclusive(self.mesh_upload);
         self.mesh_upload = match self.mesh_upload {
-            _ if self.leader_upload.receiver().is_some() || !peers.may_share_slow_uplink() => None,
+            _ if self.leader_upload.receiver().is_some()
+                || self.mesh_uplink.get_speed(peers) == UplinkSpeed::Fast
+                || !peers.may_share_slow_uplink() =>
+            {
+                None
+            }
             Some(upload) => self.continue_upload(now, peers, local, upload),
             None => self.start_upload(now, peers, None),
         };
@@ -98,7 +98,10 @@ impl EntryExchange {
             {
                 MeshAccess::Served
             }
-            (Some(receiver), _) if receiver != link => MeshAccess::Excluded,
+            (Some(receiver), _) if receiver != link => match self.leader_upload.get_forwarder() {
+                Some(_) => MeshAccess::Excluded,
+                None => MeshAccess::Waiting,
+            },
             (_, Some(upload)) if upload.is_exclusive => MeshAccess::Excluded,
             (_, Some(_)) => MeshAccess::Waiting,
             (_, None) => MeshAccess::Served,
@@ -153,8 +156,6 @@ impl EntryExchange {
             return self.start_upload(now, peers, Some(upload.receiver));
         }
         upload.is_exclusive = is_slow(peer);
-        let is_busy =
-            !session.pending.is_empty() || session.upload.is_encoding() || !peer.is_drained();
         // An earlier offer would make the others fetch the end of the backlog over this uplink.
         let is_unconfirmed = || {
             let ranges = local
@@ -166,6 +167,6 @@ impl EntryExchange {
                 .sum::<u64>()
                 >= MIN_SLOW_BACKLOG_ENTRIES
         };
-        (is_busy || (upload.is_exclusive && is_unconfirmed())).then_some(upload)
+        (session.is_sending(peer) || (upload.is_exclusive && is_unconfirmed())).then_some(upload)
     }
 }

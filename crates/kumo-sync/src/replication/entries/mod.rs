@@ -8,6 +8,7 @@ mod early_upload;
 mod encoder_load;
 mod fetching;
 mod leader_upload;
+mod mesh_uplink;
 mod mesh_upload;
 mod sending;
 mod session;
@@ -20,7 +21,7 @@ use kumo_log::{LogId, Run};
 pub use self::coded_upload::{EncodeTask, EncodedBatch};
 use self::{
     early_upload::UploadedLengths, fetching::Request, leader_upload::LeaderUpload,
-    mesh_upload::MeshUpload, sending::UplinkBatchSize, session::Session,
+    mesh_uplink::MeshUplink, mesh_upload::MeshUpload, sending::UplinkBatchSize, session::Session,
 };
 use super::{LogRange, Peers};
 use crate::topology::{LinkId, LinkKind};
@@ -68,6 +69,7 @@ pub struct EntryExchange {
     uplink_batch_size: UplinkBatchSize,
     uploaded_lengths: UploadedLengths,
     encode_tasks: Vec<EncodeTask>,
+    mesh_uplink: MeshUplink,
     leader_upload: LeaderUpload,
     mesh_upload: Option<MeshUpload>,
     min_stream_entries: Option<u64>,
@@ -114,6 +116,11 @@ impl EntryExchange {
     /// Records a [`Message::ForwardBatches`](super::Message::ForwardBatches).
     pub fn set_forwarding(&mut self, link: LinkId, is_enabled: bool) {
         self.sessions.entry(link).or_default().needs_forwarding = is_enabled;
+    }
+
+    /// Records an [`AdmissionMessage::UploadPaused`](super::admission::AdmissionMessage::UploadPaused).
+    pub fn set_upload_paused(&mut self, link: LinkId, is_paused: bool) {
+        self.sessions.entry(link).or_default().is_paused = is_paused;
     }
 
     /// Records that `log` grew, by entries from `source` or by local ones.
@@ -246,11 +253,15 @@ impl EntryExchange {
             self.sessions.entry(link).or_default();
             deadline = deadline.min(self.report_growth(now, peers, link, local));
         }
-        deadline =
-            deadline.min(
-                self.leader_upload
-                    .update_receiver(now, peers, &self.sessions, local),
-            );
+        self.measure_mesh_uplink(now, peers);
+        let speed = self.mesh_uplink.get_speed(peers);
+        deadline = deadline.min(self.leader_upload.update_receiver(
+            now,
+            peers,
+            speed,
+            &self.sessions,
+            local,
+        ));
         deadline = deadline.min(self.update_mesh_upload(now, peers, local));
         for link in links {
             self.send_early_batch(now, peers, link, local);
@@ -260,6 +271,7 @@ impl EntryExchange {
             deadline = deadline.min(self.end_idle_stream(now, peers, link));
             deadline = deadline.min(self.request_missing(now, peers, link, local));
         }
+        self.measure_mesh_uplink(now, peers);
         deadline
     }
 }

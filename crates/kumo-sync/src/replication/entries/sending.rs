@@ -5,16 +5,16 @@ use std::{collections::BTreeSet, time::Duration};
 use kumo_log::LogId;
 
 use super::{
-    EntryExchange, LocalLogs, coded_upload::MIN_STREAM_ENTRIES, mesh_upload::MeshAccess,
-    session::Session,
+    EntryExchange, LocalLogs,
+    coded_upload::MIN_STREAM_ENTRIES,
+    mesh_upload::MeshAccess,
+    session::{Session, is_fresh_range},
 };
 use crate::{
     replication::{Access, LogRange, Message, Peer, Peers},
     topology::{LinkId, LinkKind},
 };
 
-/// The most entries of one log that are pushed without an announcement, except between confirmers.
-const MAX_PUSHED_ENTRIES: u64 = 256;
 /// How long a new link waits for a route to a majority before a backlog flows away from confirmers.
 const NEW_LINK_DELAY: Duration = Duration::from_millis(500);
 /// The longest time for which a stream of entries is gathered on a link that leads away from the
@@ -175,7 +175,7 @@ impl EntryExchange {
             if indexes.is_empty() || session.unannounced.contains(&log) {
                 continue;
             }
-            if peer.kind == LinkKind::Mesh || indexes.end - indexes.start <= MAX_PUSHED_ENTRIES {
+            if peer.kind == LinkKind::Mesh || is_fresh_range(&indexes) {
                 session.queue_range(log, indexes);
             } else {
                 session.unannounced.insert(log);
@@ -221,7 +221,7 @@ impl EntryExchange {
                 && (!is_coded || peer.count_queued_bytes() < MAX_QUEUED_CODED_BYTES)
         };
         let is_batch_due = |session: &Session, peers: &Peers| {
-            !session.pending.is_empty()
+            session.has_sendable_entries()
                 && !is_waiting
                 && !session.upload.is_encoding()
                 && peers.get(link).is_some_and(has_capacity)
@@ -231,10 +231,9 @@ impl EntryExchange {
             let is_mesh = peer.kind == LinkKind::Mesh;
             let max_bytes = match peers.is_upward(link) {
                 // The link's rate is measured, and the receiver forwards, in whole batches.
-                _ if self.leader_upload.receiver() == Some(link) => SLOW_UPLINK_BATCH_BYTES,
-                _ if self
-                    .mesh_upload
-                    .is_some_and(|upload| upload.receiver == link) =>
+                _ if self.leader_upload.get_forwarder() == Some(link) => SLOW_UPLINK_BATCH_BYTES,
+                _ if self.leader_upload.receiver() == Some(link)
+                    || (self.mesh_upload).is_some_and(|upload| upload.receiver == link) =>
                 {
                     MIN_UPLINK_BATCH_BYTES
                 }
@@ -242,6 +241,11 @@ impl EntryExchange {
                 true => UPLOAD_BATCH_BYTES,
                 false => BATCH_BYTES,
             };
+            if !is_coded {
+                let (pending, early_ranges) = (&mut session.pending, &mut session.early_ranges);
+                (session.upload).end_stream(peers, link, pending, early_ranges);
+            }
+            let mut paused_entries = session.take_paused_entries();
             let (upload, pending) = (&mut session.upload, &mut session.pending);
             let uplink_pending = is_uplink.then(|| pending.clone());
             let is_taken = if is_coded {
@@ -249,7 +253,6 @@ impl EntryExchange {
                 let task = upload.create_task(now, link, local, pending, max_bytes, may_split);
                 task.map(|task| self.encode_tasks.push(task)).is_some()
             } else {
-                upload.end_stream(peers, link, pending, &mut session.early_ranges);
                 let batch = local.take_batch(pending, max_bytes);
                 if let Some(batch) = batch.as_ref().filter(|_| is_mesh) {
                     self.leader_upload.record_batch(now, peers, batch.len());
@@ -268,6 +271,7 @@ impl EntryExchange {
                     self.uplink_batch_size.record_full_batch(is_slow_link);
                 }
             }
+            session.pending.append(&mut paused_entries);
         }
         let is_complete = session.pending.is_empty() && !session.upload.is_encoding();
         if let Some((sequence, logs)) = session.open_want.take_if(|_| is_complete) {

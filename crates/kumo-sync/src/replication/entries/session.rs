@@ -9,10 +9,21 @@ use std::{
 use kumo_log::LogId;
 
 use super::coded_upload::CodedUpload;
-use crate::{fetch::RequestTracker, replication::LogRange};
+use crate::{
+    fetch::RequestTracker,
+    replication::{LogRange, Peer},
+};
 
 /// The most logs that are tracked for one peer. Its offers of further logs are ignored.
 const MAX_LOGS_PER_PEER: usize = 100_000;
+
+/// The most entries of one log that are pushed without an announcement, and during a pause.
+const MAX_FRESH_ENTRIES: u64 = 256;
+
+/// Whether the entries of one log at `indexes` are fresh writes, and no backlog.
+pub(super) fn is_fresh_range(indexes: &Range<u64>) -> bool {
+    indexes.end - indexes.start <= MAX_FRESH_ENTRIES
+}
 
 /// What one peer has of one log.
 #[derive(Default)]
@@ -60,6 +71,8 @@ pub(super) struct Session {
     pub needs_forwarding: bool,
     /// Whether the link leads from this device to a confirmer.
     pub is_uplink: bool,
+    /// Whether that confirmer has asked for fresh writes only.
+    pub is_paused: bool,
     pub upload: CodedUpload,
     /// Whether the early batches have begun, or a request has made them needless.
     pub is_early_batch_past: bool,
@@ -102,6 +115,24 @@ impl Session {
         state.announced_length = state.announced_length.max(indexes.end);
         let pending = self.pending.entry(log).or_insert(indexes.clone());
         *pending = pending.start.min(indexes.start)..pending.end.max(indexes.end);
+    }
+
+    /// Whether entries wait for the link to `peer`.
+    pub fn is_sending(&self, peer: &Peer) -> bool {
+        !self.pending.is_empty() || self.upload.is_encoding() || !peer.is_drained()
+    }
+
+    /// Whether entries are pending that may be sent now.
+    pub fn has_sendable_entries(&self) -> bool {
+        (self.pending.values()).any(|indexes| !self.is_paused || is_fresh_range(indexes))
+    }
+
+    /// Removes the pending entries that wait for the end of a pause, and returns them.
+    pub fn take_paused_entries(&mut self) -> BTreeMap<LogId, Range<u64>> {
+        let is_paused = self.is_paused;
+        (self.pending)
+            .extract_if(.., |_, indexes| is_paused && !is_fresh_range(indexes))
+            .collect()
     }
 
     /// The part of `available` that the peer neither stores nor knows this node to store.

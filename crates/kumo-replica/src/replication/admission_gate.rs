@@ -1,0 +1,181 @@
+//! Decides when a confirmer stores the batches of its camps, and tells its peers what waits.
+
+use std::time::Duration;
+
+use kumo_log::{LogId, Run, batch::read_directory};
+use kumo_order::Graph;
+use kumo_sync::{
+    replication::{
+        EntryExchange, LogRange, Peers,
+        admission::{AdmissionQueue, Deferred, FleetBacklog, Load},
+        stored_logs::StoredLogs,
+    },
+    topology::LinkId,
+};
+use kumo_view::{ViewHandle, ViewKind};
+
+use super::entry_receiver::ReceivedBatch;
+use crate::context::{confirmers::ConfirmerRole, environment::Environment};
+
+/// The fleet is under load from this fraction of the window on.
+const LOADED_WINDOW_DIVISOR: u64 = 16;
+
+/// What becomes of a batch. The flags say which of its runs are stored at once.
+pub(crate) enum Admission {
+    Whole,
+    Queued(Vec<bool>),
+    /// The queue is full, so the other runs must be requested again.
+    Refused(Vec<bool>),
+}
+
+#[derive(Default)]
+pub(crate) struct AdmissionGate {
+    queue: AdmissionQueue,
+    fleet_backlog: FleetBacklog,
+    is_confirmer: bool,
+    /// Whether intake needs credit, which this node can then regain by a checkpoint or an anchor.
+    needs_credit: bool,
+    /// The confirmed length of the view, if there is one.
+    applied_length: Option<u64>,
+    /// The result of [`count_released_entries`] when a batch last had to wait.
+    blocked_at_count: Option<u64>,
+    pub unsent_count: Option<u64>,
+}
+
+/// The entries that are confirmed or anchored, and so use no credit.
+fn count_released_entries(graph: &Graph) -> u64 {
+    graph.chain().confirmed_length() + graph.counts().held - graph.counts().unanchored
+}
+
+impl AdmissionGate {
+    pub fn set_window(&mut self, entry_count: u64) {
+        self.queue.set_window(entry_count);
+    }
+
+    pub fn is_fleet_loaded(&self, peers: &Peers) -> bool {
+        peers.get_fleet_backlog() >= self.queue.window() / LOADED_WINDOW_DIVISOR
+    }
+
+    pub fn update_role(&mut self, role: ConfirmerRole, view: &ViewHandle, has_view: bool) {
+        self.is_confirmer = role.is_confirmer;
+        self.needs_credit = role.is_confirming || (role.is_confirmer && has_view);
+        let reader = (self.needs_credit).then(|| view.read(ViewKind::Confirmed));
+        self.applied_length = reader.flatten().map(|reader| reader.confirmed_length());
+    }
+
+    pub fn remove_link(&mut self, link: LinkId) {
+        self.fleet_backlog.remove_link(link);
+    }
+
+    pub fn handle_backlog_report(&mut self, link: LinkId, entry_count: u64) {
+        self.fleet_backlog.handle_report(link, entry_count);
+    }
+
+    /// Runs `action` with the present load, or with `None` if intake needs no credit.
+    fn with_load<T>(
+        &mut self,
+        graph: &Graph,
+        action: impl FnOnce(&mut AdmissionQueue, Option<Load<'_>>) -> T,
+    ) -> T {
+        let length = graph.chain().confirmed_length();
+        let load = Load {
+            confirmer_count: graph.chain().confirmers().keys.len(),
+            unapplied_count: length.saturating_sub(self.applied_length.unwrap_or(length)),
+            unsent_count: self.unsent_count.map(|count| count + graph.counts().held),
+            get_lengths: &|log: &LogId| graph.get_lengths(log),
+        };
+        action(&mut self.queue, self.needs_credit.then_some(load))
+    }
+
+    /// Queues `batch`, which the device on `link` has sent, unless all its runs may be stored now.
+    pub fn select_runs(
+        &mut self,
+        now: Duration,
+        graph: &Graph,
+        link: LinkId,
+        batch: &ReceivedBatch,
+    ) -> Admission {
+        let selection = self.with_load(graph, |queue, load| {
+            let (load, directory) = (load?, read_directory(&batch.bytes).ok()?);
+            let flags = queue.select_admitted_runs(now, link, &directory, load);
+            flags.contains(&false).then_some((directory, flags))
+        });
+        let Some((directory, flags)) = selection else {
+            return Admission::Whole;
+        };
+        let runs = (directory.iter().zip(&flags))
+            .filter_map(|(run, is_admitted)| (!is_admitted).then_some(run));
+        let message = Deferred::Batch {
+            bytes: batch.bytes.clone(),
+            is_verified: batch.verified.is_some(),
+        };
+        match (self.queue).push_message(now, link, message, &Vec::from_iter(runs)) {
+            true => Admission::Queued(flags),
+            false => Admission::Refused(flags),
+        }
+    }
+
+    pub fn record_stored(&mut self, now: Duration, runs: &[Run], is_from_device: bool) {
+        (self.queue).record_stored(now, runs, is_from_device && self.needs_credit);
+    }
+
+    /// Passes the end of a transfer to `exchange`, after the batches of `link` that wait.
+    pub fn handle_want_completed(
+        &mut self,
+        now: Duration,
+        exchange: &mut EntryExchange,
+        logs: &StoredLogs<'_>,
+        link: LinkId,
+        sequence: u64,
+        ranges: Vec<LogRange>,
+    ) {
+        let is_queued = self.queue.has_link(link) && {
+            let ranges = ranges.clone();
+            (self.queue).push_message(now, link, Deferred::WantCompleted { sequence, ranges }, &[])
+        };
+        if !is_queued {
+            exchange.handle_want_completed(now, link, sequence, ranges, logs);
+        }
+    }
+
+    /// Takes the next deferred message if it is due.
+    pub fn poll_deferred(
+        &mut self,
+        graph: &Graph,
+        env: &mut Environment,
+    ) -> Option<(LinkId, Deferred)> {
+        let item = self.with_load(graph, |queue, load| queue.pop_message(env.now(), load));
+        if item.is_none() {
+            env.wake_at(self.queue.get_deadline(env.now()));
+            self.blocked_at_count = (!self.queue.is_empty()).then(|| count_released_entries(graph));
+        }
+        item
+    }
+
+    /// Pauses and resumes uploads, and reports this confirmer's backlog to the others. Returns when to call again.
+    pub fn send_reports(
+        &mut self,
+        now: Duration,
+        peers: &mut Peers,
+        exchange: &EntryExchange,
+        logs: &StoredLogs<'_>,
+    ) -> Duration {
+        self.queue.update_pauses(peers);
+        if !self.is_confirmer {
+            peers.set_fleet_backlog(0);
+            return Duration::MAX;
+        }
+        let counts = (
+            logs.graph.chain().confirmed_length(),
+            logs.graph.counts().held,
+        );
+        let deadline = self.fleet_backlog.advance(now, peers, counts, |peers| {
+            exchange.count_offered_entries(now, peers, |link| self.queue.has_link(link), logs)
+        });
+        // Checkpoints and anchors follow admission in the order of steps.
+        match self.blocked_at_count.take() {
+            Some(count) if count != count_released_entries(logs.graph) => now,
+            _ => deadline,
+        }
+    }
+}
