@@ -50,3 +50,17 @@ The last row is probably a hub whose confirmation takes over 750 ms, and which n
 | A truck device: view and flush CPU, s; largest peak, MiB | 1.71; 138 | 3.09; 198 |
 
 **A truck device pays for its fresh view.** It now executes the crew's 240,000 entries during the upload, and reorders them behind the checkpoints.
+
+## Bulk merges
+
+When [all camps return](../merge/collapse-0.4.0.md), a hub holds each entry for longer than 750 ms. It executed those entries, and again after the checkpoints that
+displaced them: 2.0 applies per entry in the fleet, and 5.3 on one machine. New entries now wait while checkpoints confirm an eighth of a tail of over 32,768 entries every 2 s.
+
+| Option | Verdict |
+| --- | --- |
+| Wait until no checkpoint has arrived for 10 s (the prototype's `defer`) | Any trickle of checkpoints hides a crew's backlog from its own camp, for as long as its upload takes. |
+| Wait for a fixed time from an entry's arrival | The order by timestamps can keep one batch in a hub's window for many seconds, while the window turns over. |
+| **Wait while the held entries themselves are confirmed quickly** | Chosen. A device whose backlog is not being confirmed shows it within 1 s, as before. An age of 25 s ends any wait. |
+| Rounds that grow by 8 times the tail (the prototype's `replay`) | Built and removed. With a tail of 8,000 and a lag of 160,000 entries, the scheduler repeats 56,000. The change would leave at most 20,000, but the lighter side of a heal then published nothing until its end. |
+
+A deferred reorder also ordered the whole tail again for each checkpoint, outside the measured cost. It now orders it once, when it starts.

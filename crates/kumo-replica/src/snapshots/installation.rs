@@ -43,6 +43,8 @@ pub(crate) struct Installation {
     awaits_logs: bool,
     /// The storage sequence of the records of skipped branches, which must be durable before a fast-forward.
     branch_sequence: u64,
+    /// The checkpoints that were stored when this process started.
+    startup_count: u64,
     /// The checkpoint count of the last snapshot that this process installed.
     installed_count: u64,
     failure: Option<Failure>,
@@ -61,13 +63,14 @@ struct Failure {
 }
 
 impl Installation {
-    pub fn new(view: ViewHandle) -> Self {
+    pub fn new(view: ViewHandle, startup_count: u64) -> Self {
         Self {
             view,
             running: None,
             next_chain: None,
             awaits_logs: false,
             branch_sequence: 0,
+            startup_count,
             installed_count: 0,
             failure: None,
             staged: None,
@@ -248,14 +251,15 @@ impl Installation {
         [self.installed_count, applied_count].contains(&checkpoint_count)
     }
 
-    /// Whether a fast-forward waits for the view to reach the chain. Until then, the view lacks outcomes that an
-    /// earlier process may have shown, and that the installation must keep.
+    /// Whether a fast-forward waits for the view to apply the checkpoints of an earlier process, which may have shown
+    /// their outcomes. The installation must keep those. It skips later checkpoints, however many are stored.
     fn is_waiting_for_replay(&self, storage: &ChainStorage, env: &mut Environment) -> bool {
         let Some(chain) = &self.next_chain else {
             return false;
         };
         let status = self.view.get_status();
-        let is_replaying = status.applied_checkpoint_count < storage.checkpoint_count()
+        let is_replaying = status.applied_checkpoint_count
+            < self.startup_count.min(storage.checkpoint_count())
             && self.is_view_usable()
             && status.unsupported_rules_version.is_none();
         // A view that already has the snapshot needs no second installation.

@@ -165,7 +165,7 @@ impl SnapshotManager {
             certification: Certification::default(),
             downloader: Downloader::open(storage),
             uploader: Uploader::open(&catalog, config.replay_limits),
-            installation: Installation::new(view.clone()),
+            installation: Installation::new(view.clone(), storage.history().checkpoint_count()),
             outcome_repair: OutcomeRepair::new(view.clone()),
             pruning: Pruning::default(),
             chain_filter: SnapshotChainFilter::default(),

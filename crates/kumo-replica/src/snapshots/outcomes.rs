@@ -145,8 +145,10 @@ impl OutcomeRepair {
         let view = self.view.read(ViewKind::Confirmed);
         let own_logs = chain.logs().iter_writer_logs(env.key());
         let ranges = own_logs.map(|(ref log, state)| {
-            let applied_length = view.as_ref().map_or(0, |view| view.get_log_length(log));
-            let start = applied_length.max(storage.chain().get_log_length(log));
+            // Until a view is published, it replays the stored checkpoints, and the installation waits for that.
+            let start = (view.as_ref()).map_or(storage.chain().get_log_length(log), |view| {
+                view.get_log_length(log)
+            });
             LogRange {
                 log: *log,
                 indexes: start..state.length.min(storage.graph().get_stored_length(log)),
@@ -178,9 +180,12 @@ impl OutcomeRepair {
         {
             self.request_skipped_outcomes(&context.storage, &context.env, chain);
         }
+        let view = self.view.read(ViewKind::Confirmed);
         let is_missing = |range: &LogRange| {
-            (self.missing.iter())
-                .any(|other| other.log == range.log && other.indexes.end > range.indexes.start)
+            // The view applies the stored checkpoints meanwhile.
+            (view.as_ref()).is_none_or(|view| view.get_log_length(&range.log) < range.indexes.end)
+                && (self.missing.iter())
+                    .any(|other| other.log == range.log && other.indexes.end > range.indexes.start)
         };
         let Some(skipped) =
             (self.skipped.as_mut()).filter(|skipped| skipped.ranges.iter().any(is_missing))
