@@ -42,6 +42,7 @@ directory and give it a line here. `scripts/check_links.py` checks that.
 
 - [The design family: signed logs, a causal order, and checkpoints by a small committee](replication/design-family.md)
 - [Ordering an unconfirmed tail](replication/ordering.md)
+- [Reading a spilled tail at a constant factor](replication/spilled-tail.md)
 - [Causal order after damage or a fork](replication/causal-order.md)
 - [Replication and the replica core](replication/replication.md)
 - [Confirmation](replication/confirmation.md): how a majority of hubs fixes a prefix
@@ -65,6 +66,7 @@ directory and give it a line here. `scripts/check_links.py` checks that.
 - [Rebasing the unconfirmed tail](views/rebase.md)
 - [Other paths from a pack to rows](views/view-apply-cost.md)
 - [One view scheduler](views/view-scheduler.md)
+- [A stored snapshot preempts replay](views/snapshot-preemption.md)
 - [The view store](views/view-store.md)
 - [Flushing on a budget](views/view-flush.md)
 - [A truck device's memory](views/view-memory.md)

@@ -34,6 +34,10 @@ impl BatchLoader for FileLoader {
     fn load(&self) -> io::Result<Bytes> {
         fs::read(&self.0).map(Bytes::from)
     }
+
+    fn write_pages(&self, bytes: Bytes) -> std::io::Result<Box<dyn kumo_order::PageReader>> {
+        Ok(Box::new(bytes))
+    }
 }
 
 struct Log {

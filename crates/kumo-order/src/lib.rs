@@ -20,6 +20,7 @@ mod run_index;
 mod segment;
 mod slot_table;
 mod snapshot;
+mod spilled_block;
 mod staged_writes;
 mod stored_batch;
 mod tail;
@@ -35,7 +36,8 @@ pub use graph::{
 pub use log_tail::{LogLengths, LogSlot};
 pub use segment::{EntryLocation, SliceError, order_checkpoint, order_segment, verify_slices};
 pub use snapshot::TailSnapshot;
+pub use spilled_block::{BatchLoader, DEFAULT_BLOCK_CACHE_BYTES, PageReader};
 pub use staged_writes::{StagedWrites, compute_sort_timestamp};
-pub use stored_batch::{BatchId, BatchLoader, DEFAULT_BLOCK_CACHE_BYTES, LoadError};
+pub use stored_batch::{BatchId, LoadError};
 pub use tail::{OrderMark, OrderReader, OrderTracker, OrderedEntries, OrderedId, TailOrder};
 pub use waiver::{build_waiver_heads, iter_waived_logs};

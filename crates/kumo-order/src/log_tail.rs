@@ -152,11 +152,26 @@ impl LogTail {
     pub fn load_run(&self, index: u64) -> Result<Run, LoadError> {
         let (end, stored) = self.get_run(index);
         let run = stored.batch.load_run(stored.run_index)?;
-        if (run.slice.log, run.slice.end()) != (self.id, end) || run.slice.start > index {
-            let reason = format_args!("it lacks entry {}:{index}", self.id);
-            return Err(stored.batch.build_error(reason));
+        self.check_run(stored, &run, index..end).map(|()| run)
+    }
+
+    /// Loads a [part](crate::stored_batch::StoredBatch::load_run_part) of a run with the first of the unconfirmed
+    /// `indexes`, which the caller is going to read.
+    pub fn load_run_part(&self, indexes: Range<u64>) -> Result<Run, LoadError> {
+        let (index, (_, stored)) = (indexes.start, self.get_run(indexes.start));
+        let part = stored.batch.load_run_part(stored.run_index, indexes)?;
+        self.check_run(stored, &part, index..index + 1)
+            .map(|()| part)
+    }
+
+    /// Checks that `run`, which was loaded from `stored`, has this log's entries at `indexes`.
+    fn check_run(&self, stored: &RunRef, run: &Run, indexes: Range<u64>) -> Result<(), LoadError> {
+        let slice = &run.slice;
+        if slice.log != self.id || slice.start > indexes.start || slice.end() < indexes.end {
+            let reason = format_args!("it lacks entry {}:{}", self.id, indexes.start);
+            return Err(LoadError::new(stored.batch.id, reason));
         }
-        Ok(run)
+        Ok(())
     }
 
     /// Loads the runs that cover the unconfirmed `indexes`. The first starts at `indexes.start`, and
@@ -176,7 +191,8 @@ impl LogTail {
         let mut parts = SmallVec::<[Entries; 2]>::new();
         let mut index = indexes.start;
         while index < indexes.end {
-            let part = self.load_run(index)?.slice.intersect(index..indexes.end);
+            let rest = index..indexes.end;
+            let part = self.load_run_part(rest.clone())?.slice.intersect(rest);
             index = part.end();
             parts.push(part.entries);
         }
@@ -201,7 +217,10 @@ impl LogTail {
         if !(confirmed..stored).contains(&length) {
             return Ok(None);
         }
-        let mut run = self.load_run(length - 1)?;
+        if let Some(run) = self.runs.get(length) {
+            return Ok(Some(run.batch.get_end_hash(run.run_index)));
+        }
+        let mut run = self.load_run_part(length - 1..length)?;
         if run.slice.start < confirmed {
             run.slice = run.slice.intersect(confirmed..u64::MAX);
             run.previous_hash = self.confirmed_hash;

@@ -6,10 +6,11 @@ use crate::{LoadError, LogSlot, TailSnapshot, merge::EntrySource};
 
 /// The entry bytes that all windows of one loader may copy out of spilled batches.
 const WINDOW_BUDGET_BYTES: usize = 16 << 20;
+const TYPICAL_ENTRY_BYTES: usize = 48;
 
 /// Keeps a window of consecutive entries for each log.
 ///
-/// A window of a spilled batch is a copy. A reference would keep the whole decoded batch in memory,
+/// A window of a block without pages is a copy. A reference would keep the whole decoded batch in memory,
 /// and the next entries of 1,200 logs can be in as many batches.
 pub(crate) struct WindowLoader {
     snapshot: TailSnapshot,
@@ -37,9 +38,12 @@ impl WindowLoader {
 
     fn replace_window(&mut self, slot: LogSlot, index: u64) -> Result<(), LoadError> {
         let log = self.snapshot.get_tail(slot);
-        let mut slice = log.load_run(index)?.slice.intersect(index..u64::MAX);
-        if log.get_run(index).1.batch.is_spilled() {
-            let byte_limit = WINDOW_BUDGET_BYTES / self.windows.len();
+        let byte_limit = WINDOW_BUDGET_BYTES / self.windows.len();
+        let is_copied = log.get_run(index).1.batch.is_decoded_whole();
+        let expected_count = (byte_limit / TYPICAL_ENTRY_BYTES) as u64;
+        let part = log.load_run_part(index..index + 1 + expected_count)?;
+        let mut slice = part.slice.intersect(index..u64::MAX);
+        if is_copied {
             let entries = &slice.entries;
             let byte_count = entries.byte_count().min(byte_limit);
             let entry_count = entries.len() * byte_count / entries.byte_count();

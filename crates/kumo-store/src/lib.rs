@@ -12,6 +12,7 @@ mod frame;
 pub mod fs;
 mod history;
 mod mirror;
+mod page_files;
 mod removed_files;
 mod report;
 mod scrub;

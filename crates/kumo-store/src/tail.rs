@@ -10,10 +10,12 @@ use kumo_chain::{ChainState, get_birth_count};
 use kumo_log::batch::{self, Batch, RunInfo};
 use kumo_log::{EntryId, LogId, PublicKey, Run, codec};
 use kumo_order::{
-    BatchId, BatchLoader, Block, BlockSummary, Graph, Insertion, LosingBranch, SpillPlan,
+    BatchId, BatchLoader, Block, BlockSummary, Graph, Insertion, LosingBranch, PageReader,
+    SpillPlan,
 };
 
 use crate::error::StoreError;
+use crate::page_files::PageFiles;
 use crate::wal::{BlockHeader, RecordChange, StoredBatch, Wal};
 
 pub(crate) struct Tail {
@@ -38,6 +40,7 @@ pub(crate) struct Tail {
     is_spilling: bool,
     /// The first failure to read a block, on any thread.
     load_failure: Arc<OnceLock<String>>,
+    page_files: Arc<PageFiles>,
 }
 
 /// Merges and compresses the oldest unconfirmed batches, on any thread.
@@ -89,6 +92,7 @@ struct Pin {
 struct BlockLoader {
     block: Arc<StoredBatch>,
     failure: Arc<OnceLock<String>>,
+    page_files: Arc<PageFiles>,
 }
 
 impl BatchLoader for BlockLoader {
@@ -98,6 +102,12 @@ impl BatchLoader for BlockLoader {
             io::Error::other(error)
         });
         Ok(content?.1)
+    }
+
+    fn write_pages(&self, bytes: Bytes) -> io::Result<Box<dyn PageReader>> {
+        (self.page_files.write_pages(&bytes)).inspect_err(|error| {
+            tracing::warn!("cannot write the pages of a block, which is read more slowly: {error}")
+        })
     }
 }
 
@@ -121,6 +131,7 @@ impl Tail {
             spill_count: 0,
             is_spilling: false,
             load_failure: Arc::default(),
+            page_files: PageFiles::new(wal.file_system().clone()),
         };
         for stored in wal.iter_batches().cloned().collect::<Vec<_>>() {
             tail.restore_batch(wal, &stored)?;
@@ -535,7 +546,10 @@ impl Tail {
     }
 
     fn create_loader(&self, block: Arc<StoredBatch>) -> Arc<dyn BatchLoader> {
-        let failure = Arc::clone(&self.load_failure);
-        Arc::new(BlockLoader { block, failure })
+        Arc::new(BlockLoader {
+            block,
+            failure: Arc::clone(&self.load_failure),
+            page_files: Arc::clone(&self.page_files),
+        })
     }
 }

@@ -102,7 +102,7 @@ impl Graph {
             if indexes.is_empty() {
                 continue;
             }
-            let run = self.state.get_tail(slot).load_run(indexes.start)?;
+            let run = self.state.get_tail(slot).load_run_part(indexes.clone())?;
             let slice = run.slice.intersect(indexes);
             examined[slot.index()] = slice.end();
             let fields = slice

@@ -277,15 +277,20 @@ impl Graph {
         }
     }
 
-    /// Holds the first staged entries of a log, up to the end of their run or an unmet dependency.
+    /// Holds the first staged entries of a log, up to the end of their run or page, or an unmet dependency.
     fn hold_next_run(&mut self, slot: LogSlot) -> Result<(), LoadError> {
         let tail = self.state.get_tail(slot);
         let (log, writer, mut length) = (tail.id, tail.header.writer, tail.lengths.held);
         if length >= tail.lengths.stored || self.waits.reasons.contains_key(&slot) {
             return Ok(());
         }
-        let run = tail.load_run(length)?;
+        let (run_end, _) = tail.get_run(length);
+        let mut run = tail.load_run_part(length..run_end)?;
         let slice = run.slice.intersect(length..u64::MAX);
+        if slice.end() < run_end {
+            // The term is that of the last entry.
+            run = tail.load_run_part(run_end - 1..run_end)?;
+        }
         let term_check = TermCheck::new(&run);
         let mut cached_roles: Option<(u64, Roles)> = None;
         let mut result = Ok(());

@@ -31,7 +31,8 @@ use crate::{
     anchor_sequence::AnchorSequence,
     log_tail::LogTail,
     run_index::RunRef,
-    stored_batch::{BatchCache, StoredBatch, estimate_memory_bytes},
+    spilled_block::BlockCache,
+    stored_batch::{StoredBatch, estimate_memory_bytes},
 };
 
 /// Numbers of unconfirmed entries.
@@ -81,7 +82,7 @@ pub struct Graph {
     memory_batch_ids: BTreeSet<BatchId>,
     memory_bytes: usize,
     released_batch_ids: Vec<BatchId>,
-    cache: Arc<BatchCache>,
+    cache: Arc<BlockCache>,
     /// Updated only when this node proposes.
     anchor_sequence: AnchorSequence,
     recent_transfers: VecDeque<transfer::EncodedTransfer>,
@@ -108,7 +109,7 @@ impl Graph {
             memory_batch_ids: BTreeSet::new(),
             memory_bytes: 0,
             released_batch_ids: Vec::new(),
-            cache: BatchCache::new(cache_bytes),
+            cache: BlockCache::new(cache_bytes),
             anchor_sequence: AnchorSequence::default(),
             recent_transfers: VecDeque::new(),
         }
@@ -186,7 +187,10 @@ impl Graph {
             .into_iter()
             .flat_map(|tail| tail.iter_runs_from(indexes.start));
         runs.take_while(|(end, _)| *end <= indexes.end)
-            .map(|(_, run)| Ok(run.batch.load_run(run.run_index)?.signed_head()))
+            .map(|(end, run)| {
+                let last_part = run.batch.load_run_part(run.run_index, end - 1..end)?;
+                Ok(last_part.signed_head())
+            })
             .collect()
     }
 

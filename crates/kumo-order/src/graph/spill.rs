@@ -18,6 +18,7 @@ use super::{
 use crate::{
     BatchId, BatchLoader,
     run_index::RunRef,
+    spilled_block::{EncodedPages, SpilledBlock},
     stored_batch::{BatchContent, StoredBatch},
 };
 
@@ -46,6 +47,8 @@ pub struct SpillPlan {
     group_count: usize,
     /// The anchors, each after its causal past, if every entry is held and no cut is extended.
     held_anchors: Option<Vec<EntryId>>,
+    /// The size of its pages, if the block will be read sparsely. A reader would otherwise have to write them.
+    page_bytes: Option<usize>,
 }
 
 /// An encoded batch that replaces the batches `first_id..=id`.
@@ -61,6 +64,7 @@ pub struct Block {
     pub is_reencoded: bool,
     /// What [`Graph::restore_block`] needs.
     pub summary: BlockSummary,
+    pages: Option<EncodedPages>,
 }
 
 impl SpillPlan {
@@ -95,6 +99,7 @@ impl SpillPlan {
             bytes: batch.bytes().clone(),
             is_reencoded,
             summary: BlockSummary::new(batch.runs(), self.held_anchors.as_deref()),
+            pages: (self.page_bytes).map(|page_bytes| EncodedPages::new(batch.runs(), page_bytes)),
         }
     }
 }
@@ -120,6 +125,7 @@ impl Graph {
             logs: BTreeMap::new(),
             group_count: 0,
             held_anchors: None,
+            page_bytes: None,
         };
         let (mut entry_count, mut byte_count) = (0, 0);
         for (_, record) in self.batches.range(first_id..end_id) {
@@ -155,9 +161,12 @@ impl Graph {
     /// The graph may have changed since the plan. The replaced batches are not reported as released.
     pub fn finish_spill(&mut self, block: &Block, loader: Arc<dyn BatchLoader>) {
         let runs = block.summary.runs();
-        let cache = self.cache.clone();
+        let spilled = SpilledBlock::new(block.id, &block.summary, loader, self.cache.clone());
+        if let Some(pages) = &block.pages {
+            spilled.write_pages(|| pages.clone());
+        }
         let entry_count = runs.iter().map(|(run, _)| run.end - run.start).sum();
-        let content = BatchContent::Spilled { loader, cache };
+        let content = BatchContent::Spilled(spilled);
         let batch = StoredBatch::new(block.id, entry_count, content.clone());
         let ids = block.first_id..=block.id;
         let mut live_run_count = 0;
@@ -210,6 +219,11 @@ impl Graph {
                     (previous_end.unwrap_or(tail.lengths.confirmed), Vec::new())
                 });
                 locations.push((batch_index, run_index));
+                if tail.lengths.anchored < end
+                    && self.cache.is_too_small_for(self.active_logs.len())
+                {
+                    plan.page_bytes = Some(self.cache.get_page_bytes());
+                }
                 // The checkpoint count of the first entry that the run at `offset` adds to the log.
                 let get_first_count = |offset: usize| {
                     let get_slice = |offset: usize| {

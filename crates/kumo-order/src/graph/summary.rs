@@ -12,7 +12,7 @@ use super::{
 };
 use crate::{
     BatchId, BatchLoader, LoadError, anchor::decode_weight, log_tail::COVERING_WRITER_COUNT,
-    stored_batch::BatchContent,
+    spilled_block::SpilledBlock, stored_batch::BatchContent,
 };
 
 /// The directory, dependencies and anchors of a block. The store versions and checksums its encoding.
@@ -143,8 +143,8 @@ impl Graph {
             lengths.held == lengths.stored
         };
         let continues_held_entries = summary.runs.iter().all(is_held_before);
-        let cache = self.cache.clone();
-        let content = BatchContent::Spilled { loader, cache };
+        let block = SpilledBlock::new(id, summary, loader, self.cache.clone());
+        let content = BatchContent::Spilled(block);
         let max_checkpoint_count =
             (summary.dependencies.as_ref()).map(|dependencies| dependencies.checkpoint_count);
         let insertion = self.store_runs(id, content, &summary.runs, max_checkpoint_count)?;

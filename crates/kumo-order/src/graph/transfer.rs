@@ -262,12 +262,8 @@ fn sort_by_time(
 ) -> Result<Vec<RequestedRun>, LoadError> {
     let mut timed_runs: Vec<(i64, RequestedRun)> = Vec::with_capacity(runs.len());
     for run in runs {
-        let timestamp_ms = batch
-            .load_run(run.run_index)?
-            .slice
-            .entries
-            .get(0)
-            .timestamp_ms;
+        let first_part = batch.load_run_part(run.run_index, 0..run.indexes.end)?;
+        let timestamp_ms = first_part.slice.entries.get(0).timestamp_ms;
         let previous = timed_runs
             .last()
             .filter(|(_, previous)| previous.log == run.log);

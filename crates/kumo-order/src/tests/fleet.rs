@@ -17,8 +17,8 @@ use kumo_log::{
 };
 
 use crate::{
-    BatchId, BatchLoader, BlockSummary, Graph, OrderTracker, Proposal, ProposalLimits,
-    reference::Lengths,
+    BatchId, BatchLoader, BlockSummary, DEFAULT_BLOCK_CACHE_BYTES, Graph, OrderTracker, Proposal,
+    ProposalLimits, reference::Lengths,
 };
 
 pub const OPERATION: Payload<'static> = Payload::Operation {
@@ -37,6 +37,10 @@ impl BatchLoader for CountingLoader {
         self.load_count.fetch_add(1, Ordering::Relaxed);
         Ok(self.bytes.clone())
     }
+
+    fn write_pages(&self, bytes: Bytes) -> std::io::Result<Box<dyn crate::PageReader>> {
+        Ok(Box::new(bytes))
+    }
 }
 
 pub struct Node {
@@ -53,11 +57,14 @@ pub struct Node {
     previous_head: Option<Head>,
     incarnation_count: u8,
     next_batch_id: u64,
+    cache_bytes: usize,
 }
 
 impl Node {
     fn new(index: usize, chain: &ChainState) -> Self {
-        let graph = Graph::new(chain);
+        // Without a cache, a loose block has a page for each entry.
+        let cache_bytes = [DEFAULT_BLOCK_CACHE_BYTES, 0][index % 2];
+        let graph = Graph::with_block_cache(chain, cache_bytes);
         Self {
             tracker: OrderTracker::new(graph.snapshot()).unwrap(),
             graph,
@@ -70,6 +77,7 @@ impl Node {
             previous_head: None,
             incarnation_count: 1,
             next_batch_id: 0,
+            cache_bytes,
         }
     }
 
@@ -144,7 +152,7 @@ impl Node {
 
     /// Rebuilds the graph from `disk`, and opens a new incarnation.
     pub fn restart(&mut self) {
-        self.graph = Graph::new(self.graph.chain());
+        self.graph = Graph::with_block_cache(self.graph.chain(), self.cache_bytes);
         for (id, (bytes, summary)) in &self.disk {
             let result = match summary {
                 Some(summary) => self

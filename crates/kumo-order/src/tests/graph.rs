@@ -228,6 +228,10 @@ impl BatchLoader for FailingLoader {
     fn load(&self) -> io::Result<Bytes> {
         Err(io::Error::other("checksum mismatch"))
     }
+
+    fn write_pages(&self, bytes: Bytes) -> std::io::Result<Box<dyn crate::PageReader>> {
+        Ok(Box::new(bytes))
+    }
 }
 
 #[test]

@@ -9,3 +9,4 @@ mod graph;
 mod many_logs;
 mod random_histories;
 mod run_limits;
+mod spilled_tail;

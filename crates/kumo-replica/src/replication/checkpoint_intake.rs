@@ -591,6 +591,10 @@ mod tests {
             self.1.fetch_add(1, Ordering::Relaxed);
             Ok(self.0.clone())
         }
+
+        fn write_pages(&self, bytes: Bytes) -> std::io::Result<Box<dyn kumo_order::PageReader>> {
+            Ok(Box::new(bytes))
+        }
     }
 
     #[test]

@@ -92,6 +92,10 @@ impl StoredBatch {
 }
 
 impl Wal {
+    pub fn file_system(&self) -> &Arc<dyn FileSystem> {
+        &self.file_system
+    }
+
     /// Appends a batch and `changes` atomically, and returns the batch's id, which is even.
     pub fn append_batch(
         &mut self,
