@@ -151,6 +151,18 @@ pub struct Digest {
 pub struct Status {
     /// `ready` or `catching_up`.
     pub state: String,
+    /// The hash of the genesis record.
+    #[serde(default)]
+    pub database_id: String,
+    /// Differs between the processes of a node.
+    #[serde(default)]
+    pub run_id: String,
+    /// Entries in the confirmed prefix.
+    #[serde(default)]
+    pub confirmed_length: u64,
+    /// Entries in the whole order.
+    #[serde(default)]
+    pub length: u64,
     /// The version of the ledger's rules. Release 0.1.0, which has version 1, does not report it.
     pub rules_version: Option<u32>,
     /// Whether a majority of confirmers is reachable.
@@ -326,6 +338,12 @@ impl NodeClient {
     /// Reads the digest of the latest view.
     pub async fn get_digest(&self) -> ClientResult<Digest> {
         self.get_json("/v1/digest").await
+    }
+
+    /// Imports `bundle`.
+    pub async fn import_bundle(&self, bundle: Bytes) -> ClientResult<()> {
+        let request = self.build_request(Method::POST, "/v1/bundle");
+        self.fetch_body(request.body(bundle)).await.map(drop)
     }
 
     /// Starts a request that shifts the wall clock of the node's running process.

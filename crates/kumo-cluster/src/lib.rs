@@ -11,6 +11,7 @@ pub mod launcher;
 pub mod names;
 pub mod offline;
 pub mod output;
+mod records;
 pub mod subnet;
 pub mod tasks;
 pub mod verify;

@@ -15,6 +15,11 @@ pub fn format_camp_name(index: usize) -> String {
     format!("camp-{index:02}")
 }
 
+/// Inverts [`format_camp_name`].
+pub fn parse_camp_index(name: &str) -> Option<usize> {
+    name.strip_prefix("camp-")?.parse().ok()
+}
+
 /// Inverts [`format_device_name`].
 pub fn parse_device_index(name: &str) -> Option<usize> {
     let index = name.strip_prefix("device-")?.parse().ok()?;

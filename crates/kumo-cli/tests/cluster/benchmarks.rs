@@ -42,6 +42,27 @@ fn merge_is_verified_when_the_leader_is_killed_in_mid_merge() {
 }
 
 #[test]
+fn return_is_verified_when_the_leader_is_lost_and_its_recording_gives_the_same_report() {
+    let sandbox = Sandbox::new();
+    let report = sandbox.run_json(
+        "bench return --confirmers 3 --camps 3 --returning-camps 2 --devices 6 --operations 20000 --items 2 \
+         --data field --uplink up_kbit=400 --lose-leader --fault-at-percent 1 --recording recording \
+         --merge-timeout-seconds 200",
+    );
+    assert_eq!(
+        (&report["verified"], &report["confirmed_operations"]),
+        (&json!(true), &json!(20_000))
+    );
+    assert_eq!(report["absent_hubs"].as_array().unwrap().len(), 1);
+    assert!(report["merge_seconds"].is_f64(), "{report}");
+    assert!(report["hub_time"]["cpu_seconds"]["core"].is_f64());
+    let copy = sandbox.run_json("bench return-report recording");
+    for field in ["verified", "absent_hubs", "anchors", "largest_backlog"] {
+        assert_eq!(copy[field], report[field]);
+    }
+}
+
+#[test]
 fn nodes_csv_has_the_phases_of_each_node() {
     let sandbox = Sandbox::new();
     let report = sandbox.run_json(&format!("{SMALL_MERGE} --backlog 50 --nodes-csv nodes.csv"));

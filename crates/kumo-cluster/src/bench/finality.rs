@@ -14,6 +14,11 @@ use crate::launcher::Cluster;
 pub(super) struct ConfirmedLengths(Vec<Vec<(u64, Instant)>>);
 
 impl ConfirmedLengths {
+    /// Returns the observations of each node.
+    pub fn into_nodes(self) -> Vec<Vec<(u64, Instant)>> {
+        self.0
+    }
+
     /// Returns when the last node first served a confirmed view of at least `length` entries, or `None` if one did not.
     ///
     /// For [`Verification::reconciled_length`](crate::verify::Verification::reconciled_length), that is when the stock was final.

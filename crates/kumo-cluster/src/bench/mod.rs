@@ -1,13 +1,16 @@
 //! The `kumo bench` commands, and the parts that benchmarks share.
 
 mod bootstrap;
+mod camp_return;
 mod cards;
+mod crew;
 mod finality;
 mod follow;
 mod light_camps;
 mod merge;
 mod outage;
 pub mod probe;
+pub(crate) mod profiler;
 mod slow_hub;
 pub mod statistics;
 pub mod threads;
@@ -39,6 +42,10 @@ const QUIET_CPU_FRACTION: f64 = 0.025;
 pub enum BenchCommand {
     /// Times and verifies the truck merge.
     Merge(Box<merge::MergeArgs>),
+    /// Times and verifies the return of many camps after an outage.
+    Return(Box<camp_return::ReturnArgs>),
+    /// Prints the result of `return` from its recording, with the profiles of other hosts.
+    ReturnReport(camp_return::ReportArgs),
     /// Times and verifies the start of empty and of restarted devices on a long history.
     Bootstrap(Box<bootstrap::BootstrapArgs>),
     /// Times and verifies stock cards and monthly reports on a hub, as its history grows.
@@ -69,6 +76,8 @@ impl BenchCommand {
     pub fn run(self, is_json: bool) -> anyhow::Result<()> {
         match self {
             Self::Merge(args) => args.run(is_json),
+            Self::Return(args) => args.run(is_json),
+            Self::ReturnReport(args) => args.run(is_json),
             Self::Bootstrap(args) => args.run(is_json),
             Self::Cards(args) => args.run(is_json),
             Self::Throughput(args) => args.run(is_json),
@@ -127,11 +136,18 @@ fn create_fleet_workload(
 /// Waits until no running node of `cluster` has used the CPU for a while and the setup's writes have reached the disk, so
 /// that background work of the setup is not measured.
 pub async fn wait_until_quiet(cluster: &Cluster) -> anyhow::Result<()> {
-    let deadline = Instant::now() + QUIET_TIMEOUT;
     let nodes: Vec<usize> = cluster
         .list_nodes()
         .filter(|&node| cluster.is_running(node))
         .collect();
+    wait_until_idle(cluster, nodes).await?;
+    let directory = std::fs::File::open(cluster.get_directory())?;
+    Ok(tokio::task::spawn_blocking(move || rustix::fs::syncfs(directory)).await??)
+}
+
+/// Waits until none of `nodes` has used the CPU for a while. Returns `false` after a timeout.
+async fn wait_until_idle(cluster: &Cluster, nodes: Vec<usize>) -> anyhow::Result<bool> {
+    let deadline = Instant::now() + QUIET_TIMEOUT;
     let mut previous = cluster.fetch_statuses(nodes.clone()).await?;
     let mut busy_at = Instant::now();
     while busy_at.elapsed() < QUIET_DURATION {
@@ -148,12 +164,11 @@ pub async fn wait_until_quiet(cluster: &Cluster) -> anyhow::Result<()> {
             print_step(format_args!(
                 "warning: a node is still busy after {QUIET_TIMEOUT:?}"
             ));
-            break;
+            return Ok(false);
         }
         previous = current;
     }
-    let directory = std::fs::File::open(cluster.get_directory())?;
-    Ok(tokio::task::spawn_blocking(move || rustix::fs::syncfs(directory)).await??)
+    Ok(true)
 }
 
 /// Shapes the links, and has the local `devices` dial their hubs again, beside the partition with `sides`. A link that was

@@ -5,11 +5,12 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use rand::SeedableRng;
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
 use reqwest::Method;
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use tokio::sync::{Semaphore, oneshot};
 use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::{Instant, interval};
@@ -26,7 +27,7 @@ const READ_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_CONFIRMATION_REQUESTS: usize = 3072;
 
 /// What a latency was measured for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ProbeKind {
     /// A durable write of one operation.
     Write,
@@ -36,28 +37,42 @@ pub enum ProbeKind {
     Read,
 }
 
-struct Measurement {
-    kind: ProbeKind,
-    node: usize,
-    start: Instant,
-    latency: Duration,
+/// One request.
+#[derive(Clone, Copy)]
+pub struct Measurement {
+    /// What was measured.
+    pub kind: ProbeKind,
+    /// The index of the node.
+    pub node: usize,
+    /// When the request was first sent.
+    pub start: Instant,
+    /// `None` while it is in progress.
+    pub latency: Option<Duration>,
 }
 
-impl Measurement {
-    fn finish(kind: ProbeKind, node: usize, start: Instant) -> Measurement {
-        Measurement {
+/// The latencies of all probes. Clones share them.
+#[derive(Clone, Default)]
+pub struct ProbeResults(Arc<Mutex<Vec<Measurement>>>);
+
+impl ProbeResults {
+    /// Records the start of a request, and returns a function that records its end.
+    fn start_measurement(&self, kind: ProbeKind, node: usize) -> impl FnOnce() {
+        let (mut measurements, start) = (self.0.lock(), Instant::now());
+        let index = measurements.len();
+        measurements.push(Measurement {
             kind,
             node,
             start,
-            latency: start.elapsed(),
-        }
+            latency: None,
+        });
+        move || self.0.lock()[index].latency = Some(start.elapsed())
     }
-}
 
-/// The latencies of all probes.
-pub struct ProbeResults(Vec<Measurement>);
+    /// Returns the requests so far.
+    pub fn list_measurements(&self) -> Vec<Measurement> {
+        self.0.lock().clone()
+    }
 
-impl ProbeResults {
     /// Returns the milliseconds of the probes of `kind` that started during `period` on a node other
     /// than `excluded_node`.
     pub fn select_latencies(
@@ -70,9 +85,10 @@ impl ProbeResults {
             probe.kind == kind && period.contains(&probe.start) && Some(probe.node) != excluded_node
         };
         self.0
+            .lock()
             .iter()
             .filter(is_selected)
-            .map(|probe| probe.latency.as_secs_f64() * 1e3)
+            .filter_map(|probe| Some(probe.latency?.as_secs_f64() * 1e3))
             .collect()
     }
 }
@@ -98,7 +114,8 @@ pub struct ProbeConfig {
 /// A running load. A slow node delays no other request, and a failed request is retried.
 pub struct Probes {
     stop: oneshot::Sender<()>,
-    task: JoinHandle<anyhow::Result<ProbeResults>>,
+    task: JoinHandle<anyhow::Result<()>>,
+    results: ProbeResults,
 }
 
 impl Probes {
@@ -109,16 +126,31 @@ impl Probes {
             .get_json("/v1/stock?limit=10000")
             .await?;
         let (stop, stopped) = oneshot::channel();
+        let results = ProbeResults::default();
+        let run = run_probes(
+            cluster.clone(),
+            config,
+            page.items,
+            results.clone(),
+            stopped,
+        );
         Ok(Probes {
             stop,
-            task: tokio::spawn(run_probes(cluster.clone(), config, page.items, stopped)),
+            task: tokio::spawn(run),
+            results,
         })
+    }
+
+    /// Returns the results, which grow while the load runs.
+    pub fn get_results(&self) -> ProbeResults {
+        self.results.clone()
     }
 
     /// Stops the load, and waits until each of its writes is confirmed.
     pub async fn finish(self) -> anyhow::Result<ProbeResults> {
         drop(self.stop);
-        self.task.await?
+        self.task.await??;
+        Ok(self.results)
     }
 }
 
@@ -126,8 +158,9 @@ async fn run_probes(
     cluster: Arc<Cluster>,
     config: ProbeConfig,
     stock_keys: Vec<StockKey>,
+    results: ProbeResults,
     mut stopped: oneshot::Receiver<()>,
-) -> anyhow::Result<ProbeResults> {
+) -> anyhow::Result<()> {
     let mut write_timer = interval(Duration::from_secs(1) / config.write_rate.clamp(1, 1_000_000));
     let mut read_timer = interval(READ_INTERVAL);
     let (mut generator, mut streams, mut tasks) =
@@ -140,18 +173,17 @@ async fn run_probes(
             _ = write_timer.tick(), if config.write_rate > 0 => {
                 let stream = streams.entry(node).or_insert_with(|| config.workload.generate_live(node));
                 let operation = stream.next().unwrap_or_default();
-                tasks.spawn(probe_write(client, node, operation, config.saved.clone(), permits.clone()));
+                tasks.spawn(probe_write(client, node, operation, config.saved.clone(), permits.clone(), results.clone()));
             }
             _ = read_timer.tick() => {
-                tasks.spawn(probe_read(client, node, stock_keys.choose(&mut generator).cloned()));
+                tasks.spawn(probe_read(client, node, stock_keys.choose(&mut generator).cloned(), results.clone()));
             }
         }
     }
-    let mut measurements = Vec::new();
     while let Some(result) = tasks.join_next().await {
-        measurements.extend(result??);
+        result??;
     }
-    Ok(ProbeResults(measurements))
+    Ok(())
 }
 
 /// Saves `operation` exactly once, also if the node is restarted meanwhile, and records it.
@@ -180,28 +212,29 @@ async fn probe_write(
     operation: String,
     saved: SavedOperations,
     confirmation_permits: Arc<Semaphore>,
-) -> anyhow::Result<Vec<Measurement>> {
-    let start = Instant::now();
+    results: ProbeResults,
+) -> anyhow::Result<()> {
+    let finish_write = results.start_measurement(ProbeKind::Write, node);
+    let finish_confirmation = results.start_measurement(ProbeKind::Confirmation, node);
     let receipt = write_with_retry(&client, &operation, &saved).await?;
-    let write = Measurement::finish(ProbeKind::Write, node, start);
+    finish_write();
     let _permit = confirmation_permits.acquire().await?;
     client.wait_for_confirmation(&receipt.id).await?;
-    Ok(vec![
-        write,
-        Measurement::finish(ProbeKind::Confirmation, node, start),
-    ])
+    finish_confirmation();
+    Ok(())
 }
 
 async fn probe_read(
     client: NodeClient,
     node: usize,
     key: Option<StockKey>,
-) -> anyhow::Result<Vec<Measurement>> {
+    results: ProbeResults,
+) -> anyhow::Result<()> {
     let filter: Vec<_> = key
         .iter()
         .flat_map(|key| [("site", &key.site), ("item", &key.item)])
         .collect();
-    let start = Instant::now();
+    let finish_read = results.start_measurement(ProbeKind::Read, node);
     let send_request = || {
         client.fetch_body(
             client
@@ -210,5 +243,6 @@ async fn probe_read(
         )
     };
     repeat_until(send_request, |_| true).await?;
-    Ok(vec![Measurement::finish(ProbeKind::Read, node, start)])
+    finish_read();
+    Ok(())
 }

@@ -1,6 +1,6 @@
 //! The CPU time of a local process by thread, and its disk writes, from `/proc`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::fs;
 use std::path::Path;
 
@@ -8,6 +8,22 @@ use serde::Serialize;
 
 /// `USER_HZ`, the unit of the times in `/proc`.
 const TICKS_PER_SECOND: f64 = 100.0;
+
+/// The name of the threads that run the sockets and HTTP.
+pub const NETWORK_THREAD: &str = "network";
+
+/// The state and the counters of one thread.
+pub struct ThreadSample {
+    /// The name without `kumo-`.
+    pub name: String,
+    /// The kernel's letter, such as `R` for runnable and `D` for uninterruptible sleep.
+    pub state: char,
+    /// The time on a core.
+    pub cpu_nanos: u64,
+    /// The time in the run queue.
+    pub queue_nanos: u64,
+    run_count: u64,
+}
 
 /// What the threads with one name have used.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
@@ -24,14 +40,23 @@ pub type ThreadUsages = BTreeMap<String, ThreadUsage>;
 /// Reads the usage of the running threads of the process `pid`. It is empty without `/proc`.
 pub fn read_thread_usages(pid: u32) -> ThreadUsages {
     let mut usages = ThreadUsages::new();
-    let tasks = fs::read_dir(format!("/proc/{pid}/task"));
-    let threads = tasks.into_iter().flatten().flatten();
-    for (name, usage) in threads.filter_map(|task| read_thread(&task.path())) {
-        let total = usages.entry(name).or_default();
-        total.cpu_seconds += usage.cpu_seconds;
-        total.run_count += usage.run_count;
+    for thread in read_threads(pid).into_values() {
+        let total = usages.entry(thread.name).or_default();
+        total.cpu_seconds += thread.cpu_nanos as f64 / 1e9;
+        total.run_count += thread.run_count as f64;
     }
     usages
+}
+
+/// Reads the running threads of the process `pid`, by id.
+pub fn read_threads(pid: u32) -> HashMap<u32, ThreadSample> {
+    let read_task = |task: fs::DirEntry| {
+        let id = task.file_name().to_str()?.parse().ok()?;
+        Some((id, read_thread(&task.path(), id == pid)?))
+    };
+    let tasks = fs::read_dir(format!("/proc/{pid}/task"));
+    let tasks = tasks.into_iter().flatten().flatten();
+    tasks.filter_map(read_task).collect()
 }
 
 /// Reads the number of bytes that the process `pid` has caused to be written to block devices.
@@ -62,17 +87,23 @@ pub fn read_private_bytes(pid: u32) -> Option<u64> {
     Some(kibibytes << 10)
 }
 
-fn read_thread(task_directory: &Path) -> Option<(String, ThreadUsage)> {
-    let name = fs::read_to_string(task_directory.join("comm")).ok()?;
+fn read_thread(task_directory: &Path, is_main: bool) -> Option<ThreadSample> {
+    let status = fs::read_to_string(task_directory.join("stat")).ok()?;
+    let (name, fields) = status.split_once('(')?.1.rsplit_once(") ")?;
     let statistics = fs::read_to_string(task_directory.join("schedstat")).ok()?;
-    let mut numbers = statistics.split_whitespace().map(str::parse::<f64>);
-    let usage = ThreadUsage {
-        cpu_seconds: numbers.next()?.ok()? / 1e9,
-        run_count: numbers.nth(1)?.ok()?,
-    };
-    // The main thread has the program's name, and runs the sockets of a device.
-    let name = name.trim().strip_prefix("kumo-").unwrap_or("network");
-    Some((name.to_owned(), usage))
+    let mut numbers = statistics.split_whitespace().map(str::parse);
+    Some(ThreadSample {
+        // The main thread has the program's name, and runs the sockets of a device.
+        name: (name
+            .strip_prefix("kumo-")
+            .filter(|_| !is_main)
+            .unwrap_or(NETWORK_THREAD))
+        .to_owned(),
+        state: fields.chars().next()?,
+        cpu_nanos: numbers.next()?.ok()?,
+        queue_nanos: numbers.next()?.ok()?,
+        run_count: numbers.next()?.ok()?,
+    })
 }
 
 /// Returns the mean increase of each thread's usage over `(before, after)` pairs of processes.

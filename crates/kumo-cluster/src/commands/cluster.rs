@@ -116,6 +116,9 @@ pub struct HostCommandArgs {
     /// The last COUNT devices are enrolled but run on no host: `kumo bench merge` runs them as the truck.
     #[arg(long, default_value_t = 0, value_name = "COUNT")]
     offline_devices: usize,
+    /// Appends samples of the nodes' threads to this file, for `kumo bench return-report`.
+    #[arg(long, value_name = "FILE")]
+    profile: Option<PathBuf>,
     #[command(flatten)]
     hosts: HostArgs,
 }
@@ -164,9 +167,12 @@ impl ClusterCommand {
                     links: links.build_profile(),
                     ..shape.build_config()?
                 };
-                return control::serve_cluster(config, is_json);
+                return control::serve_cluster(config, None, is_json);
             }
-            Self::Host(args) => return control::serve_cluster(args.build_config()?, is_json),
+            Self::Host(args) => {
+                let profile_path = args.profile.clone();
+                return control::serve_cluster(args.build_config()?, profile_path, is_json);
+            }
             Self::ExecNode {
                 parent,
                 command_line,

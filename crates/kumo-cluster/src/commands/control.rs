@@ -16,6 +16,7 @@ use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
 
 use super::power_loss::PowerLoss;
+use crate::bench::profiler::write_host_profile;
 use crate::launcher::{Cluster, ClusterConfig, Placement, read_json, write_json};
 use crate::output::print_result;
 use crate::tasks::{run_until_signal, run_with_timeout};
@@ -55,8 +56,12 @@ pub(super) fn send_request(directory: &Path, request: ControlRequest) -> anyhow:
     result.map_err(|message| anyhow!(message))
 }
 
-/// Launches a cluster and serves requests until SIGINT or SIGTERM.
-pub(super) fn serve_cluster(config: ClusterConfig, is_json: bool) -> anyhow::Result<()> {
+/// Launches a cluster and serves requests until SIGINT or SIGTERM. With a `profile_path`, it also profiles the nodes.
+pub(super) fn serve_cluster(
+    config: ClusterConfig,
+    profile_path: Option<PathBuf>,
+    is_json: bool,
+) -> anyhow::Result<()> {
     run_until_signal::<()>(async {
         let has_emulator = matches!(config.placement, Placement::Local);
         let is_benchmark_host = config.plan.trucks.iter().any(|truck| !truck.is_empty());
@@ -76,6 +81,7 @@ pub(super) fn serve_cluster(config: ClusterConfig, is_json: bool) -> anyhow::Res
         launcher.cluster.connect_all().await?;
         tokio::select! {
             result = launcher.serve_requests(is_json) => result,
+            Some(Err(error)) = async { Some(write_host_profile(&launcher.cluster, &profile_path?).await) } => Err(error),
             error = launcher.wait_for_logged_error(), if is_benchmark_host => Err(error),
         }
     })

@@ -235,7 +235,7 @@ impl Network {
         let create_uplink = |(index, node): (usize, &Endpoint)| {
             let shape = match SiteKind::classify(&node.site) {
                 SiteKind::Hub if profile.uplinked_hub != Some(index) => return None,
-                SiteKind::Hub | SiteKind::Camp => profile.camp_uplink,
+                SiteKind::Hub | SiteKind::Camp => profile.get_camp_uplink(&node.site),
                 SiteKind::Truck => profile.truck_uplink,
             };
             let up = Bottleneck::new(shape, shape.up_rate, 2 * index);

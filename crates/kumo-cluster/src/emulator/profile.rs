@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 
-use crate::names::SiteKind;
+use crate::names::{SiteKind, parse_camp_index};
 
 const FIRST_CAMP: &str = "camp-00";
 /// The largest value of a key in a [`LinkOverride`].
@@ -77,6 +77,10 @@ fn convert_kbit_to_bytes(kbit: f64) -> f64 {
 pub struct LinkProfile {
     /// The uplink that all devices of a camp share.
     pub camp_uplink: LinkShape,
+    /// The uplink that some camps have instead.
+    pub mixed_uplink: LinkShape,
+    /// The percentage of those camps.
+    pub mixed_percent: u8,
     /// The uplink that all devices of a truck share.
     pub truck_uplink: LinkShape,
     /// All connections from one hub to the other hubs, together.
@@ -92,6 +96,20 @@ pub struct LinkProfile {
 }
 
 impl LinkProfile {
+    /// Whether the camp `site` has the `mixed_uplink`. Those camps are evenly spaced.
+    pub fn has_mixed_uplink(&self, site: &str) -> bool {
+        let count_mixed = |camp_count: usize| camp_count * usize::from(self.mixed_percent) / 100;
+        parse_camp_index(site).is_some_and(|index| count_mixed(index + 1) > count_mixed(index))
+    }
+
+    /// Returns the uplink of the camp `site`.
+    pub fn get_camp_uplink(&self, site: &str) -> LinkShape {
+        match self.has_mixed_uplink(site) {
+            true => self.mixed_uplink,
+            false => self.camp_uplink,
+        }
+    }
+
     /// Returns the site whose LAN and uplink the nodes of `site` use.
     pub(super) fn get_location<'a>(&self, site: &'a str) -> &'a str {
         match self.is_truck_in_camp && SiteKind::classify(site) == SiteKind::Truck {
@@ -132,6 +150,12 @@ pub struct LinkArgs {
     /// down_kbit, loss_percent, seed, queue_ms, and online_s with offline_s for a link that flaps.
     #[arg(long, value_name = "OVERRIDES")]
     pub uplink: Option<LinkOverride>,
+    /// The profile of the uplinks of --mixed-percent of the camps. --uplink does not change it.
+    #[arg(long, value_enum)]
+    pub mixed_links: Option<ProfileName>,
+    /// The percentage of camps with --mixed-links.
+    #[arg(long, default_value_t = 50, requires = "mixed_links", value_parser = clap::value_parser!(u8).range(..=100))]
+    pub mixed_percent: u8,
     /// Overrides for the uplinks of trucks, applied after --uplink.
     #[arg(long, value_name = "OVERRIDES")]
     pub truck_link: Option<LinkOverride>,
@@ -173,17 +197,20 @@ impl LinkArgs {
                 LinkShape::new(2, 100_000.0, 100_000.0),
             ]
         };
-        let [uplink, hub_link, site_link] = match self.links {
+        let select_shapes = |name| match name {
             ProfileName::Lan => [LinkShape::default(); 3],
             ProfileName::Field => build_shapes(LinkShape::new(600, 2_000.0, 512.0), 0.01),
             ProfileName::Bgan => build_shapes(LinkShape::new(1_100, 256.0, 256.0), 0.01),
             ProfileName::Starlink => build_shapes(LinkShape::new(40, 100_000.0, 10_000.0), 0.005),
         };
+        let [uplink, hub_link, site_link] = select_shapes(self.links);
         let apply =
             |overrides: Option<LinkOverride>, shape| overrides.unwrap_or_default().apply(shape);
         let camp_uplink = apply(self.uplink, uplink);
         LinkProfile {
             camp_uplink,
+            mixed_uplink: select_shapes(self.mixed_links.unwrap_or_default())[0],
+            mixed_percent: self.mixed_links.map_or(0, |_| self.mixed_percent),
             truck_uplink: apply(self.truck_link, camp_uplink),
             hub_link: apply(self.hub_link, hub_link),
             site_link: apply(self.site_link, site_link),
@@ -294,6 +321,22 @@ mod tests {
             profile.camp_uplink,
             add_loss(LinkShape::new(600, 2_000.0, 512.0))
         );
+    }
+
+    #[test]
+    fn mixed_links_replace_the_uplinks_of_evenly_spaced_camps() {
+        let args = LinkArgs {
+            links: ProfileName::Bgan,
+            mixed_links: Some(ProfileName::Starlink),
+            mixed_percent: 34,
+            ..LinkArgs::default()
+        };
+        let round_trips = [0, 1, 2, 3, 4, 5].map(|index| {
+            let site = crate::names::format_camp_name(index);
+            let uplink = args.build_profile().get_camp_uplink(&site);
+            uplink.round_trip.as_millis()
+        });
+        assert_eq!(round_trips, [1_100, 1_100, 40, 1_100, 1_100, 40]);
     }
 
     #[test]

@@ -58,13 +58,7 @@ impl Cluster {
         self.start_devices().await?;
         let hub = self.get_client(0);
         let wait_for_all = async {
-            // On another host, the enrolment is done once the last device is a member.
-            let last_name = self.plan.format_name(self.nodes.len() - 1);
-            let has_last =
-                |members: &Vec<Value>| members.iter().any(|member| member["name"] == last_name);
-            if !self.nodes[0].is_local() {
-                repeat_until(|| hub.list_items("/v1/members"), has_last).await?;
-            }
+            self.wait_for_enrolment().await?;
             let length = hub.wait_for_confirmed_length(0).await?.confirmed_length;
             let local_nodes = || {
                 self.list_nodes()
@@ -93,10 +87,21 @@ impl Cluster {
         result.map(drop)
     }
 
+    /// Waits until the host of `hub-00` has made the last device a member. [`Cluster::start_hubs`] does that on this host.
+    pub async fn wait_for_enrolment(&self) -> anyhow::Result<()> {
+        let last_name = self.plan.format_name(self.nodes.len() - 1);
+        let has_last =
+            |members: &Vec<Value>| members.iter().any(|member| member["name"] == last_name);
+        if !self.nodes[0].is_local() {
+            repeat_until(|| self.get_client(0).list_items("/v1/members"), has_last).await?;
+        }
+        Ok(())
+    }
+
     /// Starts the local devices in batches that take one device from each site in turn. Devices that
     /// start together all act as their site's relay at first, and link to each other; a thousand at
     /// once exhaust the emulator's file descriptors.
-    async fn start_devices(self: &Arc<Self>) -> anyhow::Result<()> {
+    pub async fn start_devices(self: &Arc<Self>) -> anyhow::Result<()> {
         let mut site_counts: HashMap<&str, usize> = HashMap::new();
         let mut batches: Vec<Vec<usize>> = Vec::new();
         for device in self

@@ -73,10 +73,9 @@ pub async fn verify_history(
     struct Checkpoint {
         confirmed_length: u64,
     }
-    let checkpoints = cluster
-        .get_client(sources.start)
-        .list_items::<Checkpoint>("/v1/checkpoints")
-        .await?;
+    let client = cluster.get_client(sources.start);
+    let list_checkpoints = || client.list_items::<Checkpoint>("/v1/checkpoints");
+    let checkpoints = repeat_until(list_checkpoints, |_| true).await?;
     let lengths = checkpoints
         .iter()
         .map(|checkpoint| checkpoint.confirmed_length)
@@ -181,9 +180,9 @@ async fn fetch_history(
     let (mut items, mut position) = (Vec::new(), start);
     while position < end {
         let path = format!("/v1/history?from={position}&limit={}", end - position);
-        let body = client
-            .fetch_body(client.build_request(Method::GET, &path))
-            .await?;
+        // A hub that has caught up from a snapshot may still be fetching its history.
+        let fetch_page = || client.fetch_body(client.build_request(Method::GET, &path));
+        let body = repeat_until(fetch_page, |_| true).await?;
         let page = tokio::task::spawn_blocking(move || history::parse_page(&body)).await?;
         let page = page.with_context(|| format!("{path} of {}", client.get_name()))?;
         ensure!(!page.is_empty(), "{path} of {} is empty", client.get_name());

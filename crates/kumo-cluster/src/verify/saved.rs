@@ -44,7 +44,16 @@ impl SavedOperations {
 
     /// Records that the node `writer` saved the JSON `operation` under `id`.
     pub fn record(&self, writer: &str, id: &str, operation: &str) -> anyhow::Result<EntryId> {
-        let id: EntryId = id.parse()?;
+        self.record_entry(writer, id.parse()?, operation)
+    }
+
+    /// Like [`Self::record`], with a parsed `id`.
+    pub fn record_entry(
+        &self,
+        writer: &str,
+        id: EntryId,
+        operation: &str,
+    ) -> anyhow::Result<EntryId> {
         let fingerprint = fingerprint_written(writer, operation)?;
         let (mut logs, index) = (self.logs.lock(), usize::try_from(id.index)?);
         let fingerprints = logs.entry(id.log).or_default();

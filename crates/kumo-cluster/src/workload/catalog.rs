@@ -48,7 +48,11 @@ pub(super) struct Zipf {
 
 impl Zipf {
     pub(super) fn new(count: usize) -> Zipf {
-        let weights: Vec<f64> = (1..=count.max(1)).map(|rank| 1.0 / rank as f64).collect();
+        Zipf::from_weights((1..=count.max(1)).map(|rank| 1.0 / rank as f64).collect())
+    }
+
+    /// Creates a sampler with other `weights`, for which [`Zipf::get_probability`] does not hold.
+    pub(super) fn from_weights(weights: Vec<f64>) -> Zipf {
         let weight_sum = weights.iter().sum();
         let sampler = WeightedAliasIndex::new(weights).expect("the weights are positive");
         Zipf {

@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 pub use directory::{WorkloadDirectory, write_workload};
 pub use reversal::{is_relative_reversal, resolve_reversal};
 pub use size::WorkloadSize;
-pub use standard::{DataKind, OFFLINE_DAYS, StandardWorkload, WorkloadArgs};
+pub use standard::{CampLayout, DataKind, OFFLINE_DAYS, StandardWorkload, WorkloadArgs};
 
 /// A stream of operations as JSON lines, without line terminators.
 pub type OperationLines = Box<dyn Iterator<Item = io::Result<String>> + Send>;

@@ -1,5 +1,7 @@
 //! The seeded standard workload.
 
+mod camps;
+
 use std::io;
 use std::sync::Arc;
 
@@ -7,6 +9,7 @@ use anyhow::ensure;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+pub use self::camps::CampLayout;
 use super::catalog::{Catalog, LOT_COUNT, SITE_COUNT, Stream};
 use super::device::DeviceOperations;
 use super::field::{FieldOperations, count_products};
@@ -141,6 +144,8 @@ pub struct StandardWorkload {
     shard_catalogs: Vec<Arc<Catalog>>,
     /// Set for rich data.
     languages: Option<Arc<Languages>>,
+    /// Set if camps return instead of a truck.
+    camps: Option<Arc<CampLayout>>,
 }
 
 impl StandardWorkload {
@@ -192,6 +197,7 @@ impl StandardWorkload {
                 .unwrap_or(fleet_device_count * backlog_length),
             catalog: Arc::new(catalog),
             shard_catalogs: Vec::new(),
+            camps: None,
         })
     }
 
@@ -249,7 +255,9 @@ impl StandardWorkload {
         // The fleet as a whole tries each contested key about once.
         let key_count = 2 * self.catalog.scarce_lots.len();
         let fleet_fraction = key_count as f64 / self.missed_operation_count.max(1) as f64;
-        let contested_fraction = if device_index < self.fleet_device_count {
+        let contested_fraction = if self.camps.is_some() {
+            CONTESTED_FRACTION / camps::CONTEST_DIVISOR as f64
+        } else if device_index < self.fleet_device_count {
             fleet_fraction.min(CONTESTED_FRACTION)
         } else {
             CONTESTED_FRACTION
@@ -339,7 +347,7 @@ impl StandardWorkload {
             contested_fraction,
         );
         match stream {
-            Stream::Device(index) if index >= self.fleet_device_count => {
+            Stream::Device(index) if index >= self.fleet_device_count || self.camps.is_some() => {
                 operations.with_visits(self.earlier_days)
             }
             _ => operations,
@@ -361,6 +369,10 @@ impl StandardWorkload {
             shard_catalog.unwrap_or(&self.catalog).clone(),
             stream.create_generator(self.seed),
         );
+        let home_site = match (stream, &self.camps) {
+            (Stream::Device(index), Some(camps)) => Some(camps.get_home_site(index)),
+            _ => None,
+        };
         match self.languages.clone() {
             // A rich stream has few sites and items, so a device that does the work of several interleaves as many streams.
             Some(languages) if clerk_count > 1 => {
@@ -371,6 +383,7 @@ impl StandardWorkload {
                         ChaCha8Rng::from_rng(&mut generator),
                         contested_fraction,
                     )
+                    .with_home_site(home_site)
                 };
                 let mut streams = Vec::from_iter((0..clerk_count).map(create_stream));
                 Box::new(
@@ -379,14 +392,12 @@ impl StandardWorkload {
                         .map_while(move |index| streams[index].next()),
                 )
             }
-            Some(languages) => Box::new(RichOperations::new(
-                catalog,
-                languages,
-                generator,
-                contested_fraction,
-            )),
+            Some(languages) => Box::new(
+                RichOperations::new(catalog, languages, generator, contested_fraction)
+                    .with_home_site(home_site),
+            ),
             None => Box::new(DeviceOperations::new(
-                catalog,
+                home_site.map_or(catalog.clone(), |site| camps::prefer_site(&catalog, site)),
                 generator,
                 self.device_count,
                 contested_fraction,
@@ -405,7 +416,9 @@ impl StandardWorkload {
 
     fn count_device_operations(&self, device_index: usize) -> usize {
         let (missed_count, fleet_count) = (self.missed_operation_count, self.fleet_device_count);
-        if device_index < fleet_count {
+        if let Some(camps) = &self.camps {
+            camps.count_device_operations(device_index)
+        } else if device_index < fleet_count {
             missed_count / fleet_count + usize::from(device_index < missed_count % fleet_count)
         } else if device_index < self.device_count {
             self.backlog_length

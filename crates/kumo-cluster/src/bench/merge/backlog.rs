@@ -4,28 +4,22 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
-use kumo_log::batch::{Batch, split_runs};
-use kumo_log::{DatabaseId, EntryId, LogId};
+use kumo_log::{EntryId, LogId};
 use parking_lot::Mutex;
-use rand::{RngExt, SeedableRng};
-use rand_chacha::ChaCha8Rng;
-use rand_distr::Exp1;
 use tokio::time::{MissedTickBehavior, interval, sleep};
 
 use super::Benchmark;
 use super::clocks::SimulatedClocks;
-use super::crew::Crew;
-use crate::client::{Digest, NodeClient};
+use crate::bench::crew::{Crew, Departure, GroupClock, Turns};
+use crate::client::NodeClient;
 use crate::output::print_step;
 use crate::tasks::map_concurrently;
-use crate::verify::{SavedOperations, read_batch, verify_history};
+use crate::verify::{SavedOperations, read_batch};
 use crate::workload::{OFFLINE_DAYS, OperationLines};
 
 const SYNC_POLL_INTERVAL: Duration = Duration::from_millis(20);
-/// The entries that are written in turn between two imports.
-const ENTRIES_PER_IMPORT: usize = 1_000;
 
 /// The mean time between two operations of one device.
 const WRITE_INTERVAL_SECONDS: f64 = OFFLINE_DAYS as f64 * 86_400.0 / 8_000.0;
@@ -37,22 +31,6 @@ struct Device {
     ids: Vec<EntryId>,
 }
 
-/// The wall clock of a sync group, in which writes are a Poisson process.
-struct GroupClock {
-    offset_seconds: f64,
-    mean_interval_seconds: f64,
-    generator: ChaCha8Rng,
-}
-
-impl GroupClock {
-    /// Advances by the time of `operation_count` operations, and returns the new offset.
-    fn advance(&mut self, operation_count: usize) -> f64 {
-        let factor: f64 = self.generator.sample(Exp1);
-        self.offset_seconds += factor * self.mean_interval_seconds * operation_count as f64;
-        self.offset_seconds
-    }
-}
-
 /// Devices that share a LAN.
 struct SyncGroup {
     clients: Vec<NodeClient>,
@@ -62,41 +40,7 @@ struct SyncGroup {
     batch_size: usize,
 }
 
-/// The confirmed view with which the truck leaves.
-pub(super) struct Departure {
-    digest: Digest,
-    simulated_seconds: f64,
-    /// The verified clocks, by node.
-    pub(super) clocks: HashMap<usize, kumo_clock::ClockState>,
-    /// The operations in it.
-    pub(super) saved: SavedOperations,
-    pub(super) checkpoint_count: u64,
-}
-
 impl Benchmark {
-    /// Describes the view of a cluster in which nobody writes.
-    pub(super) async fn record_departure(&self) -> anyhow::Result<Departure> {
-        let device = self.cluster.get_client(self.truck[0]);
-        let mut clocks = HashMap::new();
-        if self.cluster.get_genesis().rules_version >= kumo_ledger::FIRST_PERIOD_RULES_VERSION {
-            for &node in &self.truck {
-                clocks.insert(
-                    node,
-                    self.clocks
-                        .wait_for_sample(self.cluster.get_client(node))
-                        .await?,
-                );
-            }
-        }
-        Ok(Departure {
-            clocks,
-            digest: device.get_digest().await?,
-            saved: self.saved.copy_record(),
-            simulated_seconds: self.clocks.get_fleet_seconds(),
-            checkpoint_count: device.get_status().await?.checkpoint_count,
-        })
-    }
-
     /// Cuts the truck's sync groups off from the fleet and from each other, and returns them.
     pub(super) fn partition_truck(&self) -> anyhow::Result<Vec<Vec<usize>>> {
         let find_nodes = |names: Vec<String>| {
@@ -123,14 +67,7 @@ impl Benchmark {
         groups: Vec<Vec<usize>>,
         departure: Departure,
     ) -> anyhow::Result<(HashMap<LogId, u64>, f64)> {
-        let hubs = self.cluster.list_hubs();
-        let verification = verify_history(
-            &self.cluster,
-            hubs,
-            departure.digest.clone(),
-            &departure.saved,
-        )
-        .await?;
+        let verification = departure.replay_history(&self.cluster).await?;
         let mut sync_groups = Vec::new();
         for (group_index, nodes) in groups.into_iter().enumerate() {
             let clients: Vec<NodeClient> = nodes
@@ -145,11 +82,8 @@ impl Benchmark {
                     ids: Vec::new(),
                 });
             }
-            let clock = GroupClock {
-                offset_seconds: departure.simulated_seconds,
-                mean_interval_seconds: WRITE_INTERVAL_SECONDS / clients.len() as f64,
-                generator: ChaCha8Rng::seed_from_u64(group_index as u64),
-            };
+            let interval_seconds = WRITE_INTERVAL_SECONDS / clients.len() as f64;
+            let clock = GroupClock::new(&departure, interval_seconds, group_index as u64);
             let group = SyncGroup {
                 clients,
                 clock: Mutex::new(clock),
@@ -161,17 +95,12 @@ impl Benchmark {
         }
         let groups = Vec::from_iter(sync_groups.iter().map(|(group, ..)| group.clone()));
         let (rate, unit_ms) = (self.args.backlog_rate, self.args.timestamp_unit_ms);
-        let database = self.cluster.compute_database_id();
         let write = |(group, devices, nodes): (Arc<SyncGroup>, _, Vec<usize>)| {
             let crew = Crew::new(&self.cluster, &nodes, &departure, &verification);
             async move {
                 let ids = match rate {
                     Some(rate) => group.write_concurrently(devices, rate).await?,
-                    None => {
-                        group
-                            .write_in_turn(devices, crew?, database, unit_ms)
-                            .await?
-                    }
+                    None => group.write_in_turn(devices, crew?, unit_ms).await?,
                 };
                 group.wait_until_synced().await?;
                 Ok(ids)
@@ -186,7 +115,9 @@ impl Benchmark {
             *length = (id.index + 1).max(*length);
         }
         print_step(format_args!("the truck has saved {} operations", ids.len()));
-        let end_times = groups.iter().map(|group| group.clock.lock().offset_seconds);
+        let end_times = groups
+            .iter()
+            .map(|group| group.clock.lock().get_offset_seconds());
         Ok((lengths, end_times.fold(0.0, f64::max)))
     }
 }
@@ -197,35 +128,17 @@ impl SyncGroup {
         &self,
         devices: Vec<Device>,
         mut crew: Crew,
-        database: DatabaseId,
         unit_ms: i64,
     ) -> anyhow::Result<Vec<EntryId>> {
-        let now_seconds = SystemTime::UNIX_EPOCH.elapsed()?.as_secs_f64();
-        let (mut devices, mut ids) = (Vec::from_iter(devices.into_iter().enumerate()), Vec::new());
-        while !devices.is_empty() {
-            let mut runs = Vec::new();
-            while runs.len() < ENTRIES_PER_IMPORT && !devices.is_empty() {
-                let mut clock = self.clock.lock();
-                let turn = clock.generator.random_range(0..devices.len());
-                let (index, device) = &mut devices[turn];
-                let Some(line) = device.lines.next().transpose()? else {
-                    devices.swap_remove(turn);
-                    continue;
-                };
-                let time_ms = ((now_seconds + clock.advance(1)) * 1e3) as i64;
-                let (run, line) =
-                    crew.write_operation(*index, time_ms - time_ms % unit_ms, line)?;
-                let id = run.slice.get_id(0).to_string();
-                ids.push(self.saved.record(device.client.get_name(), &id, &line)?);
-                runs.push(run);
-            }
-            runs.sort_by_key(|run| run.slice.log);
-            for runs in split_runs(&runs) {
-                let bundle = kumo_node::encode_bundle(database, &Batch::encode(runs)).await;
+        let streams = devices.into_iter().map(|device| device.lines);
+        let (mut turns, mut ids) = (Turns::new(streams, unit_ms)?, Vec::new());
+        while !turns.is_finished() {
+            let runs = crew.write_in_turn(&mut turns, &mut self.clock.lock(), &self.saved)?;
+            ids.extend(runs.iter().map(|run| run.slice.get_id(0)));
+            for bundle in crew.encode_bundles(runs).await {
                 let import = |client: NodeClient| {
-                    let request = client.build_request(reqwest::Method::POST, "/v1/bundle");
-                    let request = request.body(bundle.clone());
-                    async move { Ok(client.fetch_body(request).await?) }
+                    let bundle = bundle.clone();
+                    async move { Ok(client.import_bundle(bundle).await?) }
                 };
                 map_concurrently(self.clients.clone(), usize::MAX, import).await?;
             }

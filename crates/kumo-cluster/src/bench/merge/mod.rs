@@ -2,7 +2,6 @@
 
 mod backlog;
 mod clocks;
-mod crew;
 mod fault;
 mod measure;
 mod nodes_csv;

@@ -10,6 +10,7 @@ use anyhow::bail;
 use kumo_log::{Keypair, LogId};
 
 use super::Benchmark;
+use crate::bench::crew::{Departure, SETUP_AGE_SECONDS};
 use crate::bench::{light_camps, wait_until_quiet};
 use crate::client::{NodeClient, Receipt};
 use crate::output::print_step;
@@ -21,10 +22,6 @@ use crate::workload::{OperationLines, Workload};
 /// missed operation once per device: 11 billion executions at full size.
 const WAVE_SIZE: usize = 60;
 const MAX_FLEET_SIZE_WITHOUT_WAVES: usize = 2 * WAVE_SIZE;
-
-/// The age of the initial stock at the fleet's first write. Otherwise every row would have been counted in the same
-/// minutes as the first batches, whose inflows those counts might include.
-const SETUP_AGE_SECONDS: f64 = 3600.0;
 
 /// The operations of one request share a timestamp. At full size, this many in each of 8 shards are 10 minutes of work,
 /// which is below the margin in which a movement may precede a count.
@@ -79,7 +76,10 @@ impl Benchmark {
         print_step(
             "the truck leaves and writes its backlog; the fleet writes what the truck misses",
         );
-        let departure = self.record_departure().await?;
+        let mut departure = Departure::new(cluster.get_client(self.truck[0]), &self.saved).await?;
+        departure
+            .record_clocks(cluster, &self.clocks, &self.truck)
+            .await?;
         let departure_checkpoint_count = departure.checkpoint_count;
         let sync_groups = self.partition_truck()?;
         let missed_work = self.write_fleet_work(|workload, name| workload.open_device(name));

@@ -85,6 +85,16 @@ impl RichOperations {
         }
     }
 
+    /// Makes `home_site`, if there is one, the site of most operations.
+    pub(in crate::workload) fn with_home_site(mut self, home_site: Option<usize>) -> Self {
+        if let Some(site) = home_site {
+            let index = self.sites.iter().position(|&other| other == site);
+            self.sites.swap(0, index.unwrap_or(0));
+            self.sites[0] = site;
+        }
+        self
+    }
+
     /// Returns the JSON members of the next operation.
     fn generate_fields(&mut self) -> String {
         if self.generator.random_bool(self.contested_probability) {

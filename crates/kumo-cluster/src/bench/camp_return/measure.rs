@@ -1,0 +1,186 @@
+//! The timed part: heals the partition, and observes the nodes until the stock is final.
+
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use rustix::process::Pid;
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+use tokio::time::{interval, timeout};
+
+use super::Benchmark;
+use super::observer::Observer;
+use super::recording::{CampRecord, NodeRecord, ProbeRecord, Recording};
+use super::report::TimelineRow;
+use super::setup::Setup;
+use crate::bench::finality::LengthRecorder;
+use crate::bench::probe::{ProbeConfig, Probes};
+use crate::bench::profiler::{Profiler, convert_to_unix_time, read_unix_time};
+use crate::bench::threads::read_threads;
+use crate::bench::{reset_peak_memory, wait_until_idle};
+use crate::names::{format_camp_name, parse_camp_index};
+use crate::output::print_step;
+
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
+
+impl Benchmark {
+    /// Returns what was observed, also if the merge has failed.
+    pub(super) async fn measure_merge(&self, setup: &Setup) -> anyhow::Result<Recording> {
+        let cluster = &self.cluster;
+        self.pin_nodes()?;
+        reset_peak_memory(cluster);
+        let profiler = Profiler::start(cluster);
+        let observer = Observer::start(cluster, setup, self.create_recording(setup)).await?;
+        let min_length = setup.status.confirmed_length + u64::from(self.args.operations);
+        let recorder = LengthRecorder::start(cluster, cluster.list_nodes(), min_length);
+        let config = ProbeConfig {
+            nodes: cluster.list_devices().collect(),
+            write_rate: self.args.write_rate,
+            workload: self.workload.clone(),
+            saved: self.saved.clone(),
+        };
+        let probes = Probes::start(cluster, config).await?;
+        let probe_results = probes.get_results();
+        self.run_stage("the heal", self.heal_links(&observer))
+            .await?;
+        let observe = async {
+            cluster.supervise(self.wait_for_merge(&observer)).await?;
+            print_step("every peer has merged; waiting until the hubs are idle");
+            let finish = self.wait_until_final(&observer, probes);
+            self.run_stage("the final stock", finish).await
+        };
+        let result = observe.await;
+        let mut recording = observer.finish();
+        recording.is_idle = matches!(result, Ok(true));
+        recording.error = result.err().map(|error| format!("{error:#}"));
+        recording.add_profiles(profiler.take_samples());
+        for (node, lengths) in (recording.nodes.iter_mut()).zip(recorder.finish()?.into_nodes()) {
+            let convert = |(length, time)| (length, convert_to_unix_time(time));
+            node.confirmed_lengths = lengths.into_iter().map(convert).collect();
+        }
+        let probes = probe_results.list_measurements().into_iter();
+        recording.probes.extend(probes.map(|probe| ProbeRecord {
+            kind: probe.kind,
+            node: probe.node,
+            start_time: convert_to_unix_time(probe.start),
+            latency_seconds: probe.latency.map(|latency| latency.as_secs_f64()),
+        }));
+        Ok(recording)
+    }
+
+    fn create_recording(&self, setup: &Setup) -> Recording {
+        let create_camp = |index| {
+            let site = format_camp_name(index);
+            let uplink = self.profile.get_camp_uplink(&site);
+            CampRecord {
+                operation_count: self.layout.count_camp_operations(index) as u64,
+                last_checkpoint_index: None,
+                has_mixed_uplink: self.profile.has_mixed_uplink(&site),
+                round_trip_seconds: uplink.round_trip.as_secs_f64(),
+                rates: [uplink.up_rate, uplink.down_rate],
+            }
+        };
+        let nodes = self.cluster.get_nodes().iter().map(|node| NodeRecord {
+            name: node.name.clone(),
+            camp_index: parse_camp_index(&node.site),
+            ..NodeRecord::default()
+        });
+        Recording {
+            nodes: nodes.collect(),
+            camps: (0..self.args.camps).map(create_camp).collect(),
+            hub_rate: self.profile.hub_link.up_rate,
+            initial_length: setup.status.confirmed_length,
+            initial_checkpoint_count: setup.status.checkpoint_count,
+            is_heal_time_estimated: !self.is_local(),
+            ..Recording::default()
+        }
+    }
+
+    async fn heal_links(&self, observer: &Observer) -> anyhow::Result<()> {
+        let mut heal_time = read_unix_time();
+        if self.is_local() {
+            self.cluster.get_emulator().set_partition(&[]);
+        } else {
+            print_step("heal the camps' links now, and note the Unix time");
+            let find_link = |recording: &Recording| recording.find_hub_time(|x| x.has_uplink);
+            (observer.wait_until(|recording| find_link(recording).is_some())).await;
+            heal_time = find_link(&observer.lock_recording()).unwrap_or(heal_time);
+        }
+        observer.lock_recording().heal_time = heal_time;
+        print_step(format_args!("{} camps return", self.camps.len()));
+        Ok(())
+    }
+
+    async fn wait_for_merge(&self, observer: &Observer) -> anyhow::Result<()> {
+        let is_merged = |recording: &Recording| {
+            let length = recording.find_target_length().unwrap_or(u64::MAX);
+            (recording.nodes.iter())
+                .all(|node| node.is_lost || node.find_status(f64::MAX).confirmed_length >= length)
+        };
+        let print_progress = async {
+            let mut timer = interval(PROGRESS_INTERVAL);
+            print_step(TimelineRow::HEADER);
+            loop {
+                timer.tick().await;
+                print_step(TimelineRow::new(
+                    &observer.lock_recording(),
+                    read_unix_time(),
+                ));
+            }
+        };
+        let merge = async {
+            self.inject_fault(observer).await?;
+            observer.wait_until(is_merged).await;
+            Ok(())
+        };
+        let seconds = self.args.merge_timeout_seconds;
+        tokio::select! {
+            result = timeout(Duration::from_secs(seconds.into()), merge) => {
+                result.ok().with_context(|| format!("not every peer has merged after {seconds} s"))?
+            }
+            never = print_progress => never,
+        }
+    }
+
+    /// Ends the fresh writes, and waits until every node has all that the hubs write afterwards. Returns `false` if the hubs
+    /// stay busy.
+    async fn wait_until_final(&self, observer: &Observer, probes: Probes) -> anyhow::Result<bool> {
+        let cluster = &self.cluster;
+        probes.finish().await?;
+        let is_present = |&hub: &usize| !observer.lock_recording().nodes[hub].is_lost;
+        let hubs = Vec::from_iter(cluster.list_hubs().filter(is_present));
+        let is_idle = wait_until_idle(cluster, hubs.clone()).await?;
+        let statuses = cluster.fetch_statuses(hubs).await?;
+        let length = statuses.iter().map(|status| status.confirmed_length).max();
+        (cluster.wait_for_confirmed_length(cluster.list_devices(), length.unwrap_or(0))).await?;
+        Ok(is_idle)
+    }
+
+    /// Applies `--hub-cores` to every thread of every node.
+    fn pin_nodes(&self) -> anyhow::Result<()> {
+        let Some(hub_core_count) = self.args.hub_cores.map(usize::from) else {
+            return Ok(());
+        };
+        let own_cores = sched_getaffinity(None)?;
+        let cores = Vec::from_iter((0..CpuSet::MAX_CPU).filter(|&core| own_cores.is_set(core)));
+        ensure!(
+            hub_core_count < cores.len(),
+            "--hub-cores is {hub_core_count}; expected less than the {} available cores",
+            cores.len()
+        );
+        let (hub_cores, device_cores) = cores.split_at(hub_core_count);
+        let cluster = &self.cluster;
+        for (nodes, cores) in [
+            (cluster.list_hubs(), hub_cores),
+            (cluster.list_devices(), device_cores),
+        ] {
+            let mut set = CpuSet::new();
+            cores.iter().for_each(|&core| set.set(core));
+            let threads = nodes.filter_map(|node| cluster.get_pid(node));
+            for id in threads.flat_map(|pid| read_threads(pid).into_keys()) {
+                // The thread may have ended.
+                let _ = sched_setaffinity(Pid::from_raw(id as i32), &set);
+            }
+        }
+        Ok(())
+    }
+}

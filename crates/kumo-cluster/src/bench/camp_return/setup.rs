@@ -1,0 +1,239 @@
+//! Brings the cluster into its state just before the camps return. Links are unshaped meanwhile.
+
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::ensure;
+use bytes::Bytes;
+use kumo_log::LogId;
+use tokio::runtime::Handle;
+use tokio::sync::Semaphore;
+use tokio::time::sleep;
+
+use super::Benchmark;
+use crate::bench::crew::{Crew, Departure, GroupClock, SETUP_AGE_SECONDS, Turns};
+use crate::bench::{shape_links, wait_until_quiet};
+use crate::client::{NodeClient, Status};
+use crate::output::print_step;
+use crate::tasks::map_concurrently;
+use crate::verify::{SavedOperations, Verification};
+use crate::workload::{OFFLINE_DAYS, Workload};
+
+/// The requests for the status of a thousand devices must not load the machine.
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// An import waits for the disk, so each has several thousand entries.
+const MIN_RUNS_PER_IMPORT: usize = 8_000;
+
+/// The result of the setup.
+pub(super) struct Setup {
+    /// The status of `hub-00`.
+    pub status: Status,
+    /// For each camp that returns, the length of each log of its backlog.
+    pub backlogs: Vec<HashMap<LogId, u64>>,
+}
+
+/// The signed backlog of one camp.
+#[derive(Default)]
+struct Backlog {
+    bundles: Vec<Bytes>,
+    log_lengths: HashMap<LogId, u64>,
+    /// The simulated time of its last write.
+    end_seconds: f64,
+}
+
+impl Benchmark {
+    pub(super) async fn run_setup(&self) -> anyhow::Result<Setup> {
+        let cluster = &self.cluster;
+        self.write_initial_stock().await?;
+        let mut departure = Departure::new(cluster.get_client(0), &self.saved).await?;
+        let (replayed, length) = (departure.clone(), departure.digest.length);
+        let (verification, ()) = tokio::try_join!(
+            replayed.replay_history(cluster),
+            self.connect_devices(&mut departure)
+        )?;
+        let sides = Vec::from_iter(self.camps.iter().cloned().map(Vec::from_iter));
+        if self.is_local() {
+            cluster.get_emulator().set_partition(&sides);
+            // No connection survives days offline, so the merge must pay for new handshakes.
+            cluster.get_emulator().disconnect_partitioned();
+        } else {
+            print_step("cut the returning camps off now, from the hubs and from each other");
+        }
+        let backlogs = self.write_backlogs(departure, verification).await?;
+        let end_seconds = backlogs.iter().map(|backlog| backlog.end_seconds);
+        (self.clocks)
+            .advance_nodes(
+                cluster,
+                cluster.list_nodes(),
+                end_seconds.fold(0.0, f64::max),
+            )
+            .await?;
+        if self.is_local() {
+            let live_devices = self.camps[self.camps.len() - 1].end..cluster.list_devices().end;
+            cluster.wait_until_disconnected().await?;
+            shape_links(
+                cluster,
+                &sides,
+                &Vec::from_iter(live_devices),
+                &self.profile,
+            )
+            .await?;
+        }
+        print_step("waiting until every node is idle");
+        wait_until_quiet(cluster).await?;
+        let status = cluster.get_client(0).get_status().await?;
+        ensure!(
+            status.length == length,
+            "hub-00 has {} entries before the heal; expected {length}, since the camps must be cut off",
+            status.length
+        );
+        let backlogs = backlogs.into_iter().map(|backlog| backlog.log_lengths);
+        Ok(Setup {
+            status,
+            backlogs: backlogs.collect(),
+        })
+    }
+
+    async fn write_initial_stock(&self) -> anyhow::Result<()> {
+        let (cluster, admin) = (&self.cluster, self.cluster.get_client(0));
+        let period_length = cluster.get_genesis().parameters.period_length;
+        print_step(format_args!(
+            "waiting for {} hubs to enrol {} devices, with --period-entries {period_length}",
+            cluster.list_hubs().len(),
+            cluster.list_devices().len()
+        ));
+        cluster.start_hubs().await?;
+        let database_id = admin.wait_for_status(|_| true).await?.database_id;
+        ensure!(
+            database_id == cluster.compute_database_id().to_string(),
+            "hub-00 has another database; start the hosts with the same options, and --period-entries {period_length}"
+        );
+        cluster.wait_for_enrolment().await?;
+        print_step("writing the initial stock");
+        let lines = self.workload.open_setup()?;
+        self.saved.write_confirmed(admin, lines).await.map(drop)
+    }
+
+    /// Waits until every node has the view of `departure`, and records the devices' clocks in it.
+    async fn connect_devices(&self, departure: &mut Departure) -> anyhow::Result<()> {
+        let (cluster, length) = (&self.cluster, departure.digest.length);
+        print_step(format_args!(
+            "waiting until every node has {length} entries"
+        ));
+        (self.clocks)
+            .advance_nodes(cluster, cluster.list_hubs(), SETUP_AGE_SECONDS)
+            .await?;
+        cluster.start_devices().await?;
+        let devices = Vec::from_iter(cluster.list_devices());
+        self.clocks.synchronize_nodes(cluster, &devices).await?;
+        (cluster.wait_for_confirmed_length(cluster.list_nodes(), length)).await?;
+        print_step("waiting until the hubs have verified every clock");
+        departure
+            .record_clocks(cluster, &self.clocks, &devices)
+            .await
+    }
+
+    /// Signs the backlog of each camp, and has the camp import it once it is cut off. Returns them without their bundles.
+    async fn write_backlogs(
+        &self,
+        departure: Departure,
+        verification: Verification,
+    ) -> anyhow::Result<Vec<Backlog>> {
+        print_step(format_args!("signing {} operations", self.args.operations));
+        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        let (permits, length) = (
+            Arc::new(Semaphore::new(core_count)),
+            departure.digest.length,
+        );
+        let view = Arc::new((departure, verification));
+        let write_backlog = |index: usize| {
+            let (cluster, workload) = (self.cluster.clone(), self.workload.clone());
+            let (view, saved, permits) = (view.clone(), self.saved.clone(), permits.clone());
+            let nodes = Vec::from_iter(self.camps[index].clone());
+            let clients = nodes.iter().map(|&node| cluster.get_client(node).clone());
+            let clients = Vec::from_iter(clients);
+            let names = Vec::from_iter(clients.iter().map(|client| client.get_name().to_owned()));
+            let operation_count = self.layout.count_camp_operations(index);
+            let interval = f64::from(OFFLINE_DAYS) * 86_400.0 / operation_count.max(1) as f64;
+            let sign = move || {
+                let streams = names.iter().map(|name| workload.open_device(name));
+                let streams = streams.collect::<Result<Vec<_>, _>>()?;
+                sign_backlog(
+                    Crew::new(&cluster, &nodes, &view.0, &view.1)?,
+                    Turns::new(streams.into_iter(), kumo_log::TIMESTAMP_UNIT_MS)?,
+                    GroupClock::new(&view.0, interval, index as u64),
+                    &saved,
+                )
+            };
+            async move {
+                let permit = permits.acquire().await?;
+                let mut backlog = tokio::task::spawn_blocking(sign).await??;
+                drop(permit);
+                let bundles = std::mem::take(&mut backlog.bundles);
+                import_backlog(&clients, bundles, length + operation_count as u64).await?;
+                Ok((index, backlog))
+            }
+        };
+        // The largest backlogs take longest, so they start first.
+        let mut indexes = Vec::from_iter(0..self.camps.len());
+        indexes.sort_by_key(|&index| std::cmp::Reverse(self.layout.count_camp_operations(index)));
+        let mut backlogs = map_concurrently(indexes, usize::MAX, write_backlog).await?;
+        backlogs.sort_by_key(|(index, _)| *index);
+        print_step("every device has the backlog of its camp");
+        Ok(backlogs.into_iter().map(|(_, backlog)| backlog).collect())
+    }
+}
+
+/// Runs on a blocking thread of the runtime.
+fn sign_backlog(
+    mut crew: Crew,
+    mut turns: Turns,
+    mut clock: GroupClock,
+    saved: &SavedOperations,
+) -> anyhow::Result<Backlog> {
+    let mut backlog = Backlog::default();
+    while !turns.is_finished() {
+        let mut runs = Vec::new();
+        while runs.len() < MIN_RUNS_PER_IMPORT && !turns.is_finished() {
+            runs.extend(crew.write_in_turn(&mut turns, &mut clock, saved)?);
+        }
+        let ends = runs.iter().map(|run| (run.slice.log, run.slice.end()));
+        backlog.log_lengths.extend(ends);
+        let bundles = Handle::current().block_on(crew.encode_bundles(runs));
+        backlog.bundles.extend(bundles);
+    }
+    backlog.end_seconds = clock.get_offset_seconds();
+    Ok(backlog)
+}
+
+/// Once the camp of `clients` is cut off, its first device imports `bundles`, and the others get them over the LAN.
+/// Returns when each has `length` entries.
+async fn import_backlog(
+    clients: &[NodeClient],
+    bundles: Vec<Bytes>,
+    length: u64,
+) -> anyhow::Result<()> {
+    let names = HashSet::<&str>::from_iter(clients.iter().map(NodeClient::get_name));
+    let is_cut_off = |status: &Status| {
+        let mut peers = status.peers.iter().filter_map(|peer| peer.name.as_deref());
+        !status.quorum && peers.all(|name| names.contains(name))
+    };
+    wait_for_statuses(clients, is_cut_off).await?;
+    for bundle in bundles {
+        clients[0].import_bundle(bundle).await?;
+    }
+    wait_for_statuses(clients, |status| status.length >= length).await
+}
+
+async fn wait_for_statuses(
+    clients: &[NodeClient],
+    is_done: impl Fn(&Status) -> bool,
+) -> anyhow::Result<()> {
+    for client in clients {
+        while !is_done(&client.wait_for_status(|_| true).await?) {
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+    Ok(())
+}

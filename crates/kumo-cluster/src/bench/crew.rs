@@ -1,0 +1,281 @@
+//! Signs the entries of a sync group whose devices write in turn.
+//!
+//! Nodes gather a stream of pushes on a LAN, so four days of turns would take most of an hour on real
+//! processes. This runs a node's own steps for each write instead: the ledger's preparation and rules on the
+//! group's view, the head rule, and one signature with the device's key.
+
+use std::collections::HashMap;
+use std::time::SystemTime;
+
+use bytes::Bytes;
+use kumo_chain::ChainState;
+use kumo_clock::{ClockState, EvidenceSchedule};
+use kumo_ledger::Ledger;
+use kumo_log::batch::{Batch, split_runs};
+use kumo_log::{DatabaseId, EntriesBuilder, EntryFields, LogWriter, Payload, Run, Slice};
+use kumo_order::{Graph, TailSnapshot};
+use kumo_view::reference::Replay;
+use kumo_view::{Application, Writer};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use rand_distr::Exp1;
+
+use super::merge::SimulatedClocks;
+use crate::client::{Digest, NodeClient};
+use crate::launcher::Cluster;
+use crate::offline::OfflineWriter;
+use crate::verify::{SavedOperations, Verification, verify_history};
+use crate::workload::OperationLines;
+
+/// The age of the initial stock at the fleet's first write. Otherwise every row would have been counted in the same
+/// minutes as the first batches, whose inflows those counts might include.
+pub(super) const SETUP_AGE_SECONDS: f64 = 3600.0;
+
+/// The entries that one call of [`Crew::write_in_turn`] signs.
+const ENTRIES_PER_CALL: usize = 1_000;
+
+/// The confirmed view with which devices go offline.
+#[derive(Clone)]
+pub(super) struct Departure {
+    pub digest: Digest,
+    pub checkpoint_count: u64,
+    /// The operations in the view.
+    saved: SavedOperations,
+    simulated_seconds: f64,
+    /// The verified clocks, by node.
+    clocks: HashMap<usize, ClockState>,
+}
+
+impl Departure {
+    /// Describes the view of `client` while nobody writes.
+    pub async fn new(client: &NodeClient, saved: &SavedOperations) -> anyhow::Result<Self> {
+        Ok(Self {
+            digest: client.get_digest().await?,
+            checkpoint_count: client.get_status().await?.checkpoint_count,
+            saved: saved.copy_record(),
+            simulated_seconds: 0.0,
+            clocks: HashMap::new(),
+        })
+    }
+
+    /// Waits until a hub has verified the clock of each of `nodes`, and records those clocks.
+    pub async fn record_clocks(
+        &mut self,
+        cluster: &Cluster,
+        clocks: &SimulatedClocks,
+        nodes: &[usize],
+    ) -> anyhow::Result<()> {
+        self.simulated_seconds = clocks.get_fleet_seconds();
+        if cluster.get_genesis().rules_version >= kumo_ledger::FIRST_PERIOD_RULES_VERSION {
+            let wait_for_sample = |client: NodeClient| {
+                let clocks = clocks.clone();
+                async move { clocks.wait_for_sample(&client).await }
+            };
+            let nodes = || nodes.iter().copied();
+            let states = cluster.map_clients(nodes(), wait_for_sample).await?;
+            self.clocks = nodes().zip(states).collect();
+        }
+        Ok(())
+    }
+
+    /// Verifies the view, and returns its plain replay.
+    pub async fn replay_history(&self, cluster: &Cluster) -> anyhow::Result<Verification> {
+        let (hubs, digest) = (cluster.list_hubs(), self.digest.clone());
+        verify_history(cluster, hubs, digest, &self.saved).await
+    }
+}
+
+/// The wall clock of a sync group, in which writes are a Poisson process.
+pub(super) struct GroupClock {
+    offset_seconds: f64,
+    mean_interval_seconds: f64,
+    generator: ChaCha8Rng,
+}
+
+impl GroupClock {
+    pub fn new(departure: &Departure, mean_interval_seconds: f64, seed: u64) -> Self {
+        Self {
+            offset_seconds: departure.simulated_seconds,
+            mean_interval_seconds,
+            generator: ChaCha8Rng::seed_from_u64(seed),
+        }
+    }
+
+    pub fn get_offset_seconds(&self) -> f64 {
+        self.offset_seconds
+    }
+
+    /// Advances by the time of `operation_count` operations, and returns the new offset.
+    pub fn advance(&mut self, operation_count: usize) -> f64 {
+        let factor: f64 = self.generator.sample(Exp1);
+        self.offset_seconds += factor * self.mean_interval_seconds * operation_count as f64;
+        self.offset_seconds
+    }
+}
+
+/// The operations that the devices of a crew have yet to write.
+pub(super) struct Turns {
+    /// By device index.
+    streams: Vec<(usize, OperationLines)>,
+    /// The Unix time to which a [`GroupClock`] adds its offset.
+    start_seconds: f64,
+    timestamp_unit_ms: i64,
+}
+
+impl Turns {
+    pub fn new(
+        streams: impl Iterator<Item = OperationLines>,
+        timestamp_unit_ms: i64,
+    ) -> anyhow::Result<Self> {
+        Ok(Self {
+            streams: streams.enumerate().collect(),
+            start_seconds: SystemTime::UNIX_EPOCH.elapsed()?.as_secs_f64(),
+            timestamp_unit_ms,
+        })
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.streams.is_empty()
+    }
+}
+
+/// The logs and the common view of one sync group.
+pub(super) struct Crew {
+    database: DatabaseId,
+    devices: Vec<Device>,
+    view: Replay<'static>,
+    /// The heads of the group's entries, without their payloads and checkpoints.
+    graph: TailSnapshot,
+}
+
+struct Device {
+    writer: OfflineWriter,
+    log: LogWriter,
+    clock: Option<ClockState>,
+    evidence: EvidenceSchedule,
+}
+
+impl Crew {
+    /// `verification` has the view of `departure`, which all of `nodes` hold.
+    pub fn new(
+        cluster: &Cluster,
+        nodes: &[usize],
+        departure: &Departure,
+        verification: &Verification,
+    ) -> anyhow::Result<Self> {
+        let (genesis, database) = (cluster.get_genesis(), cluster.compute_database_id());
+        let create_device = |&node: &usize| {
+            let clock = departure.clocks.get(&node).copied();
+            let node = &cluster.get_nodes()[node];
+            let log = LogWriter::new(
+                node.keypair.clone(),
+                database,
+                kumo_node::generate_random_bytes(),
+            );
+            let writer = Writer {
+                periods: verification.periods.clone(),
+                ..Writer::new(
+                    node.keypair.public_key(),
+                    node.name.clone(),
+                    genesis.rules_version,
+                )
+            };
+            Device {
+                writer: OfflineWriter::new(
+                    writer,
+                    log.head().log,
+                    departure.checkpoint_count,
+                    departure.saved.keys,
+                ),
+                clock,
+                evidence: EvidenceSchedule::default(),
+                log,
+            }
+        };
+        Ok(Self {
+            database,
+            devices: nodes.iter().map(create_device).collect(),
+            view: verification.replay.clone(),
+            graph: Graph::new(&ChainState::new(genesis.clone())?).snapshot(),
+        })
+    }
+
+    /// Signs the next entries of `turns`, one run each, and records them in `saved`. A random device writes next, having
+    /// seen every earlier write.
+    pub fn write_in_turn(
+        &mut self,
+        turns: &mut Turns,
+        clock: &mut GroupClock,
+        saved: &SavedOperations,
+    ) -> anyhow::Result<Vec<Run>> {
+        let mut runs = Vec::new();
+        while runs.len() < ENTRIES_PER_CALL && !turns.is_finished() {
+            let turn = clock.generator.random_range(0..turns.streams.len());
+            let (index, lines) = &mut turns.streams[turn];
+            let Some(line) = lines.next().transpose()? else {
+                drop(turns.streams.swap_remove(turn));
+                continue;
+            };
+            let time_ms = ((turns.start_seconds + clock.advance(1)) * 1e3) as i64;
+            let timestamp_ms = time_ms - time_ms % turns.timestamp_unit_ms;
+            let (run, line) = self.write_operation(*index, timestamp_ms, line)?;
+            let writer = &self.devices[*index].writer.writer.name;
+            saved.record_entry(writer, run.slice.get_id(0), &line)?;
+            runs.push(run);
+        }
+        Ok(runs)
+    }
+
+    /// Returns the bundles with `runs`, which a device can import.
+    pub async fn encode_bundles(&self, mut runs: Vec<Run>) -> Vec<Bytes> {
+        runs.sort_by_key(|run| run.slice.log);
+        let mut bundles = Vec::new();
+        for runs in split_runs(&runs) {
+            let bundle = kumo_node::encode_bundle(self.database, &Batch::encode(runs)).await;
+            bundles.push(bundle.into());
+        }
+        bundles
+    }
+
+    /// Signs the workload's `line` as the next entry of the device with `device_index`. Also returns its JSON.
+    fn write_operation(
+        &mut self,
+        device_index: usize,
+        timestamp_ms: i64,
+        line: String,
+    ) -> anyhow::Result<(Run, String)> {
+        let Device {
+            writer,
+            log,
+            clock,
+            evidence,
+        } = &mut self.devices[device_index];
+        let mut operation = writer.write_line(&mut self.view, line, timestamp_ms)?;
+        if let Some(clock) = clock {
+            clock.reading.time_ms = timestamp_ms;
+            let attach = |evidence: &[u8]| Ledger.attach_clock_evidence(&operation.bytes, evidence);
+            operation.bytes = evidence
+                .attach_if_due(operation.id.log, *clock, attach)
+                .unwrap_or(operation.bytes);
+        }
+        let heads = &self.graph.compute_heads(Some(operation.id.log));
+        let encode_entry = |checkpoint_count, payload| {
+            let mut builder = EntriesBuilder::default();
+            builder.push(&EntryFields {
+                timestamp_ms,
+                checkpoint_count,
+                heads,
+                payload,
+            });
+            builder.finish()
+        };
+        let slice = Slice {
+            log: operation.id.log,
+            start: operation.id.index,
+            entries: encode_entry(0, Payload::Empty),
+        };
+        self.graph = self.graph.with_local(log.header(), &slice);
+        let entry = encode_entry(writer.checkpoint_count, operation.to_payload());
+        Ok((log.append(&entry).swap_remove(0), operation.json))
+    }
+}
