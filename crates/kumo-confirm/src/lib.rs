@@ -15,7 +15,6 @@
 #![deny(clippy::disallowed_methods)]
 
 mod acceptor;
-mod backlog_pacing;
 mod confirmer;
 mod disk_lag;
 mod election;
@@ -31,7 +30,6 @@ mod status;
 mod timing;
 mod vote_state;
 
-pub use backlog_pacing::BacklogPacer;
 pub use confirmer::{Confirmer, Startup};
 pub use host::{BodyStatus, Host, Output, Proposal};
 pub use message::{Adoption, Body, ChainSize, HashedCheckpoint, Message, Position};

@@ -229,13 +229,6 @@ impl ConfirmationDriver {
         (self.has_refused_entries, self.has_new_entries) = (true, true);
     }
 
-    /// `queued_count` is the number of entries that wait for the median camp, if most have slow links.
-    pub fn pace_backlog(&mut self, env: &mut Environment, queued_count: Option<u64>) {
-        let pacer = &mut self.pack_jobs.pacer;
-        pacer.set_queued_count(queued_count);
-        self.has_new_entries |= (pacer.get_next_draft_time()).is_some_and(|time| env.is_due(time));
-    }
-
     pub fn finish_pack_job(&mut self, slot: PackSlot, pack: pack::Pack) {
         self.has_new_entries |= self.pack_jobs.finish_job(slot, pack);
     }

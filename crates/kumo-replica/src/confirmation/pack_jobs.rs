@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use kumo_chain::{ChainState, Checkpoint};
-use kumo_confirm::{BacklogPacer, HashedCheckpoint};
+use kumo_confirm::HashedCheckpoint;
 use kumo_log::{
     Hash, LogId,
     pack::{self, Pack},
@@ -26,7 +26,8 @@ const PROPOSAL_LIMITS: ProposalLimits = ProposalLimits {
     max_entries: 65_536,
     max_bytes: 4 << 20,
     max_cuts: kumo_chain::MAX_CUTS,
-    max_loose_entries: usize::MAX,
+    // The rest of a full checkpoint is for fresh writes, which a backlog with earlier timestamps would otherwise precede.
+    max_loose_entries: 64_512,
     applies_waivers: true,
 };
 /// The most drafts of a leader, and the most packs that a follower encodes ahead.
@@ -43,7 +44,6 @@ pub(crate) struct PackJobs {
     last_proposal: Hash,
     drafts: VecDeque<PendingDraft>,
     draft_count: u64,
-    pub pacer: BacklogPacer,
     /// The packs of proposed checkpoints by their index and hash, or `None` while the job runs.
     proposed_packs: BTreeMap<(u64, Hash), Option<Pack>>,
 }
@@ -144,10 +144,6 @@ impl PackJobs {
         base: &ChainState,
         max_lengths: &BTreeMap<LogId, u64>,
     ) -> Result<bool, LoadError> {
-        if (self.pacer.get_next_draft_time()).is_some_and(|time| !context.env.is_due(time)) {
-            return Ok(false);
-        }
-        let mut limits = PROPOSAL_LIMITS;
         let graph = context.storage.graph_mut();
         let count_excluded = |(log, length): (_, &u64)| {
             let length = graph.chain().get_log_length(log).max(*length);
@@ -161,19 +157,8 @@ impl PackJobs {
             Some(Some(base)) if held_end >= base.confirmed_length() + min_count => base,
             Some(_) => return Ok(false),
         };
-        let backlog_count = match graph.counts().held == graph.counts().unanchored {
-            true => held_end.saturating_sub(base.confirmed_length()),
-            // The camps have anchored entries already.
-            false => 0,
-        };
-        if let Some(limit) = self
-            .pacer
-            .take_entry_limit(context.env.now(), backlog_count)
-        {
-            limits.max_loose_entries = limit as usize;
-        }
         let Some(Draft { checkpoint, slices }) =
-            graph.draft_proposal(base, &limits, max_lengths)?
+            graph.draft_proposal(base, &PROPOSAL_LIMITS, max_lengths)?
         else {
             return Ok(false);
         };

@@ -76,13 +76,6 @@ impl Replica {
                 self.replicator
                     .pause_downstream_until(self.confirmation.get_election_deadline());
             }
-            Step::PaceBacklog => {
-                if self.confirmation.get_role(&context.env).is_leader {
-                    let queued_count = self.replicator.count_queued_entries(&context.peers);
-                    self.confirmation
-                        .pace_backlog(&mut context.env, queued_count);
-                }
-            }
             Step::RunConfirmer => {
                 // A certified snapshot proves a longer chain, however long its download takes.
                 if self
@@ -238,7 +231,9 @@ impl Replica {
                 (self.replicator.exchange(), &self.history_repair),
                 self.snapshots.next_chain(),
             ),
-            Step::ReportLag => self.lag.advance(context),
+            Step::ReportLag => self
+                .lag
+                .advance(context, |link| self.snapshots.is_withheld(link)),
             Step::SampleProgress => {
                 self.stalls
                     .sample_progress(&context.storage, &self.view, &mut context.env)

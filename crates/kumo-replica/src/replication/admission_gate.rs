@@ -39,7 +39,6 @@ pub(crate) struct AdmissionGate {
     applied_length: Option<u64>,
     /// The result of [`count_released_entries`] when a batch last had to wait.
     blocked_at_count: Option<u64>,
-    pub unsent_count: Option<u64>,
 }
 
 /// The entries that are confirmed or anchored, and so use no credit.
@@ -81,7 +80,6 @@ impl AdmissionGate {
         let load = Load {
             confirmer_count: graph.chain().confirmers().keys.len(),
             unapplied_count: length.saturating_sub(self.applied_length.unwrap_or(length)),
-            unsent_count: self.unsent_count.map(|count| count + graph.counts().held),
             get_lengths: &|log: &LogId| graph.get_lengths(log),
         };
         action(&mut self.queue, self.needs_credit.then_some(load))

@@ -347,28 +347,32 @@ impl CheckpointSupply {
         now < *end
     }
 
-    /// The median of each subscriber's queued entries and its unsent ones below `confirmed_length`, if most
-    /// have slow links.
-    pub fn compute_slow_subscriber_lag(
+    /// The subscribers on slow links that get their next checkpoints, and not a snapshot.
+    fn iter_slow_subscribers<'a>(
         &self,
-        confirmed_length: u64,
-        peers: &Peers,
-        subscriptions: &Subscriptions,
-    ) -> Option<u64> {
-        let (mut lags, mut fast_count) = (Vec::new(), 0);
-        for (link, peer) in peers.iter().filter(|(_, peer)| peer.kind != LinkKind::Mesh) {
+        peers: &'a Peers,
+    ) -> impl Iterator<Item = (LinkId, &'a Peer)> {
+        peers.iter().filter(|(link, peer)| {
+            peer.kind != LinkKind::Mesh
+                && peer.estimate.is_slow()
+                && !self.paused_links.contains_key(link)
+        })
+    }
+
+    /// Whether most of those subscribers have `min_lag` entries that are queued or unsent.
+    fn is_congested(&self, context: &Context, subscriptions: &Subscriptions, min_lag: u64) -> bool {
+        let confirmed_length = context.storage.chain().confirmed_length();
+        let (mut subscriber_count, mut lagging_count) = (0, 0);
+        for (link, peer) in self.iter_slow_subscribers(&context.peers) {
             let sent_length = subscriptions.get_sent_length(link);
-            if sent_length == 0 || self.paused_links.contains_key(&link) {
-                continue;
-            }
-            let queued_count = (peer.count_queued_bytes() / TYPICAL_ENTRY_BYTES) as u64;
-            match peer.estimate.is_slow() {
-                true => lags.push(confirmed_length.saturating_sub(sent_length) + queued_count),
-                false => fast_count += 1,
+            if sent_length > 0 {
+                let queued_count = (peer.count_queued_bytes() / TYPICAL_ENTRY_BYTES) as u64;
+                let lag = confirmed_length.saturating_sub(sent_length) + queued_count;
+                subscriber_count += 1;
+                lagging_count += usize::from(lag >= min_lag);
             }
         }
-        lags.sort_unstable();
-        (lags.len() >= fast_count.max(1)).then(|| lags[(lags.len() - 1) / 2])
+        2 * lagging_count > subscriber_count
     }
 
     /// Adds the new large checkpoints to the coded stream while the downlinks are the bottleneck. Otherwise
@@ -389,9 +393,12 @@ impl CheckpointSupply {
         let min_lag = CONGESTED_LAG_RATIO * context.env.min_job_entries();
         let confirmed_length = context.storage.chain().confirmed_length();
         let excess_count = (self.rate_excess).record_length(now, confirmed_length, 2 * min_lag);
-        if (self.compute_slow_subscriber_lag(confirmed_length, &context.peers, subscriptions))
-            .is_some_and(|lag| lag + excess_count + graph.counts().held >= min_lag)
-        {
+        let pending_count = excess_count + graph.counts().held;
+        if self.is_congested(
+            context,
+            subscriptions,
+            min_lag.saturating_sub(pending_count),
+        ) {
             let ended_at = std::mem::replace(&mut self.congested_until, now + CONGESTION_DURATION);
             // A small first pack uses the idle links while the model is built.
             if ended_at <= now && excess_count < context.env.min_job_entries() {
@@ -399,9 +406,8 @@ impl CheckpointSupply {
             }
         }
         if now >= self.congested_until
-            || !context
-                .peers
-                .iter()
+            || !self
+                .iter_slow_subscribers(&context.peers)
                 .any(|(link, peer)| self.accepts_coded_checkpoints(now, link, peer))
         {
             return;

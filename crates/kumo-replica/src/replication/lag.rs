@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use kumo_sync::{
     replication::{Access, Message, Peer, Peers},
-    topology::LinkKind,
+    topology::{LinkId, LinkKind},
 };
 
 use crate::context::{Context, storage::ChainStorage};
@@ -44,8 +44,8 @@ impl CheckpointLag {
     }
 
     /// A subscriber learns of checkpoints by receiving them, so it is told their count while its link is
-    /// congested or this node lags.
-    pub fn advance(&mut self, context: &mut Context) {
+    /// congested, its checkpoints are withheld, or this node lags.
+    pub fn advance(&mut self, context: &mut Context, is_withheld: impl Fn(LinkId) -> bool) {
         let (now, own_count) = (context.env.now(), context.storage.checkpoint_count());
         self.record_counts(
             now,
@@ -56,7 +56,7 @@ impl CheckpointLag {
             .get_report_time()
             .is_some_and(|time| context.env.is_due(time));
         let recipients = context.peers.iter().filter(|(link, peer)| {
-            (is_lagging || !peer.has_bulk_capacity())
+            (is_lagging || !peer.has_bulk_capacity() || is_withheld(*link))
                 && peer.kind == LinkKind::Downstream
                 && context.peers.route() != Some(*link)
                 && peer.access == Access::Member

@@ -187,10 +187,6 @@ impl Replicator {
         writer: &LocalWriter,
         (view, has_view): (&ViewHandle, bool),
     ) {
-        let length = context.storage.chain().confirmed_length();
-        self.entry_receiver.gate.unsent_count = (self.checkpoint_supply)
-            .compute_slow_subscriber_lag(length, &context.peers, &self.subscriptions)
-            .filter(|_| role.is_confirming);
         (self.entry_receiver.gate).update_role(role, view, has_view);
         while let Some((link, item)) =
             (self.entry_receiver.gate).poll_deferred(context.storage.graph(), &mut context.env)
@@ -220,11 +216,6 @@ impl Replicator {
                 }
             }
         }
-    }
-
-    /// The entries in the send queue of the median subscriber, if most have slow links.
-    pub fn count_queued_entries(&self, peers: &Peers) -> Option<u64> {
-        (self.checkpoint_supply).compute_slow_subscriber_lag(0, peers, &self.subscriptions)
     }
 
     pub fn search_forks(&mut self, context: &mut Context, forks: &Forks) {

@@ -17,7 +17,10 @@ use crate::{
     SnapshotConfig,
     context::{environment::Environment, storage::ChainStorage},
     snapshots::{
-        SnapshotJobOutput, candidates::Candidates, catalog::Catalog, certification::Certification,
+        SnapshotJobOutput,
+        candidates::{Candidate, Candidates},
+        catalog::Catalog,
+        certification::Certification,
     },
 };
 
@@ -28,6 +31,9 @@ const MINOR_BUILD_PAUSE_PER_ROW: Duration = Duration::from_micros(3);
 /// A few changes rewrite every chunk. A device therefore stores only this many snapshots per
 /// [view interval](Candidates::get_view_interval), so that it writes a constant number of bytes per entry.
 const COPIES_PER_VIEW_INTERVAL: u64 = 4;
+/// For this long, a confirmer builds no major candidate that the announced backlog will replace. It is less than the
+/// time for which a subscriber waits for the end of a backlog, so that one which stops waiting finds a snapshot.
+const MAX_MAJOR_BUILD_DEFERRAL: Duration = Duration::from_secs(45);
 
 /// A build in progress. Each job stores one chunk, so that peers get it at once, and other jobs their turn.
 pub(crate) struct Build {
@@ -65,6 +71,8 @@ pub(crate) struct Demand {
     pub has_unstored_request: bool,
     /// The view lacks history that only a snapshot replaces.
     pub is_view_incomplete: bool,
+    /// The unconfirmed entries that this confirmer knows of.
+    pub backlog_count: u64,
 }
 
 impl Demand {
@@ -84,6 +92,10 @@ impl Demand {
 pub(crate) struct Builder {
     config: SnapshotConfig,
     next_minor_build_at: Duration,
+    /// Whether a backlog of a view interval or more was announced, whose last candidate has not been built.
+    is_merging: bool,
+    /// When major candidates were first deferred, and the checkpoint count of the newest snapshot at that time.
+    deferral: Option<(Duration, u64)>,
 }
 
 impl Builder {
@@ -91,6 +103,8 @@ impl Builder {
         Self {
             config,
             next_minor_build_at: Duration::ZERO,
+            is_merging: false,
+            deferral: None,
         }
     }
 
@@ -102,6 +116,8 @@ impl Builder {
         env: &mut Environment,
         demand: Demand,
     ) {
+        self.is_merging |=
+            demand.backlog_count >= candidates.get_view_interval(catalog.row_count());
         if catalog.is_job_running() || candidates.needs_repair() {
             return;
         }
@@ -114,10 +130,9 @@ impl Builder {
         let certified = certified.filter(|target| {
             self.poll_copy(storage, catalog, candidates, env, demand, &target.manifest)
         });
-        let checkpoint_count = certified
-            .as_ref()
-            .map(get_count)
-            .or_else(|| self.select_uncertified_candidate(storage, catalog, candidates, env));
+        let checkpoint_count = certified.as_ref().map(get_count).or_else(|| {
+            self.select_uncertified_candidate(storage, catalog, candidates, env, demand)
+        });
         if let Some(candidate) = checkpoint_count.and_then(|count| candidates.find(count)) {
             let build = Build {
                 point: candidate.capture.point,
@@ -177,13 +192,15 @@ impl Builder {
         is_due
     }
 
-    /// The candidate that a confirmer builds next, in order to sign it.
+    /// The candidate that a confirmer builds next, in order to sign it. Camps wait for the last one of a merge, which is
+    /// therefore built at once.
     fn select_uncertified_candidate(
-        &self,
+        &mut self,
         storage: &ChainStorage,
         catalog: &Catalog,
         candidates: &Candidates,
         env: &mut Environment,
+        demand: Demand,
     ) -> Option<u64> {
         let newest_count = catalog.get_newest_count();
         let mut unbuilt = candidates
@@ -195,9 +212,24 @@ impl Builder {
             .next_back()
             .filter(|_| storage.is_confirmer(&env.key()))?;
         let last_count = last.checkpoint_count();
-        let major_count = unbuilt
+        let expected_length =
+            (storage.chain().confirmed_length()).saturating_add(demand.backlog_count);
+        let interval = self.config.interval.max(1);
+        let is_final = expected_length / interval == last.confirmed_length() / interval;
+        if is_final && std::mem::take(&mut self.is_merging) {
+            return Some(last_count);
+        }
+        let major_interval = candidates.get_major_interval(catalog.row_count());
+        self.deferral.take_if(|(_, count)| *count != newest_count);
+        let major = unbuilt
             .rfind(|candidate| candidate.is_major)
-            .map(|major| major.checkpoint_count());
+            .filter(|major| {
+                expected_length < major.confirmed_length() + major_interval || !self.is_merging || {
+                    let (deferred_at, _) = *self.deferral.get_or_insert((env.now(), newest_count));
+                    env.is_due(deferred_at + MAX_MAJOR_BUILD_DEFERRAL)
+                }
+            });
+        let major_count = major.map(Candidate::checkpoint_count);
         let debounced_at = last.captured_at + self.config.debounce_delay;
         let build_at = debounced_at.max(self.next_minor_build_at);
         major_count.or(env.is_due(build_at).then_some(last_count))

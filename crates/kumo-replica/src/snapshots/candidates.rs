@@ -112,6 +112,10 @@ impl Candidate {
     pub fn checkpoint_count(&self) -> u64 {
         self.capture.point.checkpoint_count
     }
+
+    pub fn confirmed_length(&self) -> u64 {
+        self.capture.point.digest.length
+    }
 }
 
 impl Candidates {
@@ -164,6 +168,11 @@ impl Candidates {
             * interval_count
                 .max(MIN_VIEW_INTERVAL_COUNT)
                 .next_power_of_two()
+    }
+
+    /// The number of entries between two major candidates of such a view.
+    pub fn get_major_interval(&self, row_count: u64) -> u64 {
+        self.get_view_interval(row_count) * MAJOR_VIEW_INTERVAL_COUNT
     }
 
     /// The candidate at `checkpoint_count`.
@@ -287,8 +296,7 @@ impl Candidates {
     /// Takes the new captures, compares one with its certified snapshot, and releases those that will not
     /// be built.
     pub fn collect_candidates(&mut self, catalog: &Catalog, env: &mut Environment) {
-        let major_interval =
-            self.get_view_interval(catalog.row_count()) * MAJOR_VIEW_INTERVAL_COUNT;
+        let major_interval = self.get_major_interval(catalog.row_count());
         let captures = std::mem::take(&mut *self.observed.lock_captures());
         for (previous_length, capture) in captures {
             self.list

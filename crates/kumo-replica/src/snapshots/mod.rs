@@ -164,7 +164,7 @@ impl SnapshotManager {
             builder: Builder::new(config),
             certification: Certification::default(),
             downloader: Downloader::open(storage),
-            uploader: Uploader::open(&catalog, config.replay_limits),
+            uploader: Uploader::open(&catalog, config),
             installation: Installation::new(view.clone(), storage.history().checkpoint_count()),
             outcome_repair: OutcomeRepair::new(view.clone()),
             pruning: Pruning::default(),
@@ -177,7 +177,7 @@ impl SnapshotManager {
 
     pub fn set_config(&mut self, config: SnapshotConfig) {
         self.candidates.set_interval(config.interval);
-        self.uploader.set_limits(config.replay_limits);
+        self.uploader.set_config(config);
         self.catalog.set_reserved_bytes(config.reserved_bytes);
         (self.builder, self.config) = (Builder::new(config), config);
     }
@@ -231,6 +231,11 @@ impl SnapshotManager {
             Some((snapshot, Supply::Recommended)) => get_count(snapshot),
             _ => 0,
         }
+    }
+
+    /// Whether the peer of `link` gets no checkpoints until a later snapshot is certified.
+    pub fn is_withheld(&self, link: LinkId) -> bool {
+        (self.uploader.uploads().iter_withheld_links()).any(|other| other == link)
     }
 
     pub fn describe_problems(&self) -> impl Iterator<Item = String> {
@@ -313,7 +318,6 @@ impl SnapshotManager {
             &context.peers,
             awaits_snapshot,
         ));
-        self.uploader.encode_rows(&context.peers, &mut context.env);
         self.downloader
             .decode_rows(&mut context.peers, &self.catalog, &mut context.env);
         let mut offers = select_offers(
@@ -328,8 +332,12 @@ impl SnapshotManager {
                 .chain_filter
                 .is_matched(&context.storage, &self.catalog, target)
         });
-        self.uploader
-            .advance(context, subscriptions, &mut self.catalog, offers);
+        self.uploader.advance(
+            context,
+            (subscriptions, exchange),
+            &mut self.catalog,
+            offers,
+        );
         let paused = context.peers.iter().filter(|(link, peer)| {
             self.uploader.uploads().is_replay_paused(*link)
                 || self
@@ -463,7 +471,6 @@ impl SnapshotManager {
                 let disclosable = list_snapshots(link);
                 self.uploader.handle_row_request(
                     &mut context.peers,
-                    &self.catalog,
                     &context.env,
                     link,
                     request,
@@ -551,7 +558,7 @@ impl SnapshotManager {
             }
             EncodedRows(result, job) => {
                 self.uploader
-                    .finish_encoding(&mut context.peers, &mut self.catalog, result, job)
+                    .finish_encoding(&mut self.catalog, result, job)
             }
             DecodedRows(result, job) => {
                 self.downloader
@@ -576,6 +583,7 @@ impl SnapshotManager {
                 .uploader
                 .uploads()
                 .has_unstored_request(self.catalog.stored_chunks()),
+            backlog_count: peers.get_fleet_backlog(),
             is_view_incomplete: self.view.get_status().needs_snapshot,
         }
     }

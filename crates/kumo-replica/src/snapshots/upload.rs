@@ -12,8 +12,8 @@ use kumo_store::StoreError;
 use kumo_sync::{
     replication::{Access, EntryExchange, Message, Peer, Peers, Subscriptions},
     snapshot::{
-        BaseReport, Bases, Inventory, ReplayLimits, RowPiece, RowRequest, SharedSnapshot,
-        SnapshotMessage, Uploads,
+        BaseReport, Bases, Forecast, GrowthMeter, Inventory, PendingRowStream, ReplayLimits,
+        RowPiece, RowRequest, SharedSnapshot, SnapshotMessage, Uploads,
         rows::{EncodingJob, IdleLink, RowSender},
         send_message,
     },
@@ -23,6 +23,7 @@ use kumo_sync::{
 use super::get_count;
 
 use crate::{
+    SnapshotConfig,
     context::{Context, environment::Environment, storage::ChainStorage},
     snapshots::{SnapshotJobOutput, catalog::Catalog, member_updates::MemberUpdates},
 };
@@ -34,8 +35,12 @@ pub(crate) struct Offers {
     pub fast_forward_target: Option<SharedSnapshot>,
 }
 
+/// How often the delivery to a withheld subscriber is decided again while nothing else happens.
+const WITHHELD_POLL_INTERVAL: Duration = Duration::from_millis(250);
+
 pub(crate) struct Uploader {
-    limits: ReplayLimits,
+    config: SnapshotConfig,
+    growth_meter: GrowthMeter,
     uploads: Uploads,
     row_sender: RowSender,
     bases: Bases,
@@ -44,13 +49,14 @@ pub(crate) struct Uploader {
 }
 
 impl Uploader {
-    pub fn open(catalog: &Catalog, limits: ReplayLimits) -> Self {
+    pub fn open(catalog: &Catalog, config: SnapshotConfig) -> Self {
         let bases = catalog.store().read_bases().unwrap_or_else(|error| {
             tracing::warn!("cannot read the list of base snapshots: {error}");
             None
         });
         Self {
-            limits,
+            config,
+            growth_meter: GrowthMeter::default(),
             uploads: Uploads::default(),
             row_sender: RowSender::default(),
             bases: bases.unwrap_or_default(),
@@ -58,8 +64,8 @@ impl Uploader {
         }
     }
 
-    pub fn set_limits(&mut self, limits: ReplayLimits) {
-        self.limits = limits;
+    pub fn set_config(&mut self, config: SnapshotConfig) {
+        self.config = config;
     }
 
     pub fn uploads(&self) -> &Uploads {
@@ -93,7 +99,12 @@ impl Uploader {
             let missing_share =
                 estimate_missing_share(&context.storage, exchange, link, first_length);
             let replay_bytes = (history_bytes as f64 * missing_share) as u64;
-            (self.uploads).recommend_next_snapshot(link, newer, replay_bytes, self.limits)
+            (self.uploads).recommend_next_snapshot(
+                link,
+                newer,
+                replay_bytes,
+                self.config.replay_limits,
+            )
         });
         (!has_next_snapshot).then(|| get_count(&offered))
     }
@@ -115,21 +126,42 @@ impl Uploader {
         codec::encode(&self.bases)
     }
 
+    fn compute_forecast(&mut self, context: &Context) -> Forecast {
+        let (chain, history) = (context.storage.chain(), context.storage.history());
+        let (entry_rate, byte_rate) = self.growth_meter.measure_rates(
+            context.env.now(),
+            chain.checkpoint_count(),
+            chain.confirmed_length(),
+            |indexes| history.estimate_byte_count(indexes),
+        );
+        Forecast {
+            checkpoint_count: chain.checkpoint_count(),
+            confirmed_length: chain.confirmed_length(),
+            backlog_count: context.peers.get_fleet_backlog(),
+            entry_rate,
+            byte_rate,
+            snapshot_interval: self.config.interval,
+        }
+    }
+
     pub fn advance(
         &mut self,
         context: &mut Context,
-        subscriptions: &Subscriptions,
+        (subscriptions, exchange): (&Subscriptions, &EntryExchange),
         catalog: &mut Catalog,
         offers: Offers,
     ) {
         let expiry_time = self.uploads.release_expired(context.env.now());
         context.env.wake_at(expiry_time);
+        let is_confirmer = context.storage.is_confirmer(&context.env.key());
+        let forecast = is_confirmer.then(|| self.compute_forecast(context));
         let history = context.storage.history();
         let inventory = Inventory {
             newest: offers.newest.as_ref(),
             available: offers.available.as_ref(),
             fast_forward_target: offers.fast_forward_target.as_ref(),
             bases: Some(&self.bases),
+            forecast: forecast.as_ref(),
         };
         let estimate_bytes = |indexes: Range<u64>| {
             (indexes.start >= history.get_first_index())
@@ -137,7 +169,7 @@ impl Uploader {
         };
         // Only a confirmer that is past a snapshot can supply the outcomes and the retired logs that it skips.
         let count = offers.available.as_ref().map_or(0, get_count);
-        let has_outcome_source = context.storage.is_confirmer(&context.env.key())
+        let has_outcome_source = is_confirmer
             || context.peers.local_status().quorum_distance.is_some()
             || context.peers.iter().any(|(_, peer)| {
                 !peer.is_silent
@@ -145,19 +177,26 @@ impl Uploader {
                     && peer.checkpoint_count() >= count
             });
         let limits = match has_outcome_source {
-            true => self.limits,
+            true => self.config.replay_limits,
             false => ReplayLimits {
                 margin_bytes: u64::MAX,
                 streaming_margin_bytes: u64::MAX,
             },
         };
+        let count_stored_entries = |link| exchange.count_awaited_entries(link, |_| u64::MAX);
         self.uploads.advance(
+            context.env.now(),
             &mut context.peers,
-            subscriptions,
+            (subscriptions, count_stored_entries),
             inventory,
             limits,
             estimate_bytes,
         );
+        if self.uploads.iter_withheld_links().next().is_some() {
+            (context.env).wake_at(context.env.now() + WITHHELD_POLL_INTERVAL);
+        }
+        self.start_row_streams(catalog, offers.available.as_ref());
+        self.send_rows(&mut context.peers, &mut context.env);
         self.send_chunks(&mut context.peers, catalog);
         let expected = [
             offers.available,
@@ -194,10 +233,15 @@ impl Uploader {
         }
     }
 
-    pub fn encode_rows(&mut self, peers: &Peers, env: &mut Environment) {
+    fn send_rows(&mut self, peers: &mut Peers, env: &mut Environment) {
         let sender = &mut self.row_sender;
         let is_member = |peer: &Peer| peer.access == Access::Member;
         sender.retain_streams(|link| peers.get(link).is_some_and(is_member));
+        let has_capacity =
+            |peers: &Peers, link| peers.get(link).is_some_and(Peer::has_bulk_capacity);
+        while let Some((link, piece)) = sender.poll_piece(|link| has_capacity(peers, link)) {
+            send_message(peers, link, SnapshotMessage::Rows(piece));
+        }
         let find_idle_link = |link| {
             let estimate = peers.get(link).filter(|peer| peer.is_drained())?.estimate;
             Some(IdleLink {
@@ -208,9 +252,7 @@ impl Uploader {
         if let Some((link, hash)) = sender.poll_plain_chunk(find_idle_link) {
             self.uploads.add_requested(link, vec![hash]);
         }
-        while let Some(mut job) =
-            sender.poll_job(|link| peers.get(link).is_some_and(Peer::has_bulk_capacity))
-        {
+        while let Some(mut job) = sender.poll_job(|link| has_capacity(peers, link)) {
             env.start_urgent_job(move || SnapshotJobOutput::EncodedRows(job.run(), job).into());
         }
     }
@@ -244,11 +286,10 @@ impl Uploader {
             .handle_acknowledgment(link, stream_id, byte_count);
     }
 
-    /// Treats `request` as one for plain chunks, and moves its row chunks to a stream if the link is slow.
+    /// Treats `request` as one for plain chunks, and has its row chunks moved to a stream if the link is slow.
     pub fn handle_row_request(
         &mut self,
         peers: &mut Peers,
-        catalog: &Catalog,
         env: &Environment,
         link: LinkId,
         request: RowRequest,
@@ -260,51 +301,64 @@ impl Uploader {
             return;
         }
 
-        let is_stored_at = |snapshot: &SharedSnapshot, checkpoint_count| {
-            get_count(snapshot) == checkpoint_count && catalog.has_chunks(snapshot)
+        let find_snapshot = |checkpoint_count| {
+            let mut snapshots = disclosable.iter();
+            snapshots
+                .find(|snapshot| get_count(snapshot) == checkpoint_count)
+                .cloned()
         };
-        let snapshot = disclosable
-            .iter()
-            .find(|snapshot| is_stored_at(snapshot, request.checkpoint_count));
-        let Some(snapshot) = snapshot.cloned() else {
-            return;
+        if let Some(snapshot) = find_snapshot(request.checkpoint_count) {
+            let base = find_snapshot(request.base_count);
+            let stream = PendingRowStream {
+                request,
+                snapshot,
+                base,
+            };
+            self.uploads.defer_row_stream(link, stream);
+        }
+    }
+
+    /// Starts the requested streams whose snapshot is stored. A request for the `available` one waits until this node has built
+    /// it, and any other gets its chunks plain as they arrive.
+    fn start_row_streams(&mut self, catalog: &Catalog, available: Option<&SharedSnapshot>) {
+        let is_due = |snapshot: &SharedSnapshot| {
+            let mut built = available.into_iter().chain(catalog.pending());
+            catalog.has_chunks(snapshot)
+                || !built.any(|other| get_count(other) == get_count(snapshot))
         };
-        let base = (self.bases.retained().iter())
-            .chain(disclosable)
-            .find(|base| is_stored_at(base, request.base_count))
-            .cloned();
-        let has_base = base.is_some();
-        let chunks = self
-            .row_sender
-            .start_stream(link, catalog.store(), &request, snapshot, base);
-        if !chunks.is_empty() {
-            let (chunk_count, base_count) = (chunks.len(), request.base_count);
-            tracing::info!(chunk_count, base_count, has_base, "sending a row stream");
-            self.uploads.remove_requested(link, &chunks);
+        for (link, stream) in self.uploads.take_row_streams(is_due) {
+            if !catalog.has_chunks(&stream.snapshot) {
+                continue;
+            }
+            let base = stream.base.filter(|base| catalog.has_chunks(base));
+            let (request, has_base) = (stream.request, base.is_some());
+            let chunks = (self.row_sender).start_stream(
+                link,
+                catalog.store(),
+                &request,
+                stream.snapshot,
+                base,
+            );
+            if !chunks.is_empty() {
+                let (chunk_count, base_count) = (chunks.len(), request.base_count);
+                tracing::info!(chunk_count, base_count, has_base, "sending a row stream");
+                self.uploads.remove_requested(link, &chunks);
+            }
         }
     }
 
     pub fn finish_encoding(
         &mut self,
-        peers: &mut Peers,
         catalog: &mut Catalog,
         result: Result<RowPiece, StoreError>,
         job: EncodingJob,
     ) {
-        let link = job.link;
-        if !self.row_sender.finish_job(job, result.as_ref().ok()) {
-            return;
+        if let Err(error) = &result {
+            tracing::warn!("cannot encode snapshot rows, so plain chunks are sent: {error}");
+            catalog.list_chunks();
         }
-        let is_member = (peers.get(link)).is_some_and(|peer| peer.access == Access::Member);
-        match result {
-            Ok(_) if !is_member => drop(self.row_sender.stop_stream(link)),
-            Ok(piece) => send_message(peers, link, SnapshotMessage::Rows(piece)),
-            Err(error) => {
-                tracing::warn!("cannot encode snapshot rows, so plain chunks are sent: {error}");
-                let chunks = self.row_sender.stop_stream(link);
-                self.uploads.add_requested(link, chunks);
-                catalog.list_chunks();
-            }
+        for (link, chunks) in self.row_sender.finish_job(job, result.ok()) {
+            self.uploads.add_requested(link, chunks);
         }
     }
 

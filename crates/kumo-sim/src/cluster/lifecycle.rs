@@ -130,6 +130,11 @@ impl Cluster {
         self.get_process(node).view_delay = delay;
     }
 
+    /// Limits the unconfirmed entries that the running `node` admits from its camps.
+    pub fn set_admission_window(&mut self, node: NodeId, entry_count: u64) {
+        (self.get_process(node).replica).set_admission_window(entry_count);
+    }
+
     /// Shifts the wall clock of `node` from the true time.
     pub fn set_clock_offset(&mut self, node: NodeId, offset_ms: i64) {
         self.nodes[node].clock_offset_ms = offset_ms;

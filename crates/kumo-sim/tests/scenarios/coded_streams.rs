@@ -79,41 +79,30 @@ fn a_deferred_backlog_is_confirmed_after_its_sender_has_left() -> TestResult {
     let start_length = cluster.chain().confirmed_length();
     let count_confirmed = |cluster: &Cluster| cluster.chain().confirmed_length() - start_length;
     cluster.heal_network();
-    // The device is also the hub's only subscriber, and its downlink delivers no checkpoint.
-    cluster.stall_bulk_lane(0);
-    for index in 0..8_u64 {
-        let words = (0..4000)
-            .map(|word| kumo_log::Hash::compute("noise", &[&(index * 4000 + word).to_le_bytes()]));
-        let value: String = words.map(|hash| hash.to_string()[..8].to_owned()).collect();
-        save_operations(
-            &mut cluster,
-            0,
-            &[format!(
-                r#"{{"type":"kv.put","key":"k","value":"{value}"}}"#
-            )],
-        )?;
-    }
+    // The hub's disk confirms the backlog more slowly than it arrives.
+    cluster.set_admission_window(0, 4_096);
+    cluster.set_sync_delay(0, Duration::from_secs(1));
     cluster.run_until(TIMEOUT, |cluster| count_confirmed(cluster) > 30_000)?;
     cluster.stop_node(1, false);
     assert!(get_status(&cluster, 0).unconfirmed_entry_count + count_confirmed(&cluster) < 50_000);
-    cluster.run_until(TIMEOUT, |cluster| count_confirmed(cluster) == 50_008)
+    cluster.run_until(TIMEOUT, |cluster| count_confirmed(cluster) == 50_000)
 }
 
 #[test]
-fn a_fresh_write_overtakes_the_backlog_that_the_leader_holds() -> TestResult {
+fn a_slow_downlink_delays_neither_a_backlog_nor_the_write_that_follows_it() -> TestResult {
     let mut config = ClusterConfig::new(1, 1);
     (config.network.min_delay, config.network.max_delay) =
         (Duration::from_millis(300), Duration::from_millis(301));
     let mut cluster = start_cluster_with(config)?;
     confirm_write(&mut cluster, 1)?;
-    let start_length = cluster.chain().confirmed_length();
-    let count_confirmed = |cluster: &Cluster| cluster.chain().confirmed_length() - start_length;
+    let (started_at, start_length) = (cluster.now(), cluster.chain().confirmed_length());
     for _ in 0..8 {
         cluster.write_operations(0, &[PUT; 5_000], false)?;
     }
     confirm_write(&mut cluster, 1)?;
-    assert!((3_000..40_000).contains(&count_confirmed(&cluster)));
-    cluster.run_until(TIMEOUT, |cluster| count_confirmed(cluster) > 40_000)?;
+    assert_eq!(cluster.chain().confirmed_length() - start_length, 40_001);
+    let delay = cluster.now() - started_at;
+    assert!(delay <= Duration::from_millis(500), "{delay:?}");
     finish_scenario(&mut cluster)
 }
 

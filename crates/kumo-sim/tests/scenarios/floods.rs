@@ -18,7 +18,6 @@ fn start_slow_cluster() -> Result<Cluster, Violation> {
     let mut config = ClusterConfig::new(1, 2);
     (config.network.min_delay, config.network.max_delay) =
         (Duration::from_millis(300), Duration::from_millis(301));
-    config.snapshots.interval = 1 << 30;
     let mut cluster = start_cluster_with(config)?;
     cluster.block_direction(FLOODER, HONEST);
     run_seconds(&mut cluster, 10)?;
@@ -63,7 +62,7 @@ fn a_flood_in_batches_of_any_size_does_not_delay_another_writers_backlog() -> Te
         cluster.run_until(TIMEOUT, |cluster| {
             read_view(cluster, HONEST).confirmed_length() >= length
         })?;
-        // The whole flood takes 25 s to download, and one admission window 4 s.
+        // The whole flood takes 25 s to download as entries.
         let delay = cluster.now() - started_at;
         assert!(
             delay < Duration::from_secs(10),

@@ -8,6 +8,7 @@ mod clone_cycles;
 mod coded_streams;
 mod confirmation;
 mod diagnosis;
+mod entries_or_rows;
 mod fast_forward;
 mod fleet_status;
 mod floods;

@@ -12,6 +12,9 @@ const MIN_CODEC_RATE: u64 = 300_000;
 const MIN_LONG_ROUND_TRIP: Duration = Duration::from_millis(100);
 /// Below this, the fleet's usual checkpoints would take a sixth of the link or more.
 const MAX_THIN_RATE: u64 = 40_000;
+/// Until they are measured, a long and a thin link are assumed to have the rates of VSAT and of BGAN.
+const ASSUMED_LONG_RATE: u64 = 250_000;
+const ASSUMED_THIN_RATE: u64 = 32_000;
 /// A handshake takes this long on such a link, and so does a round trip over BGAN.
 const MIN_THIN_ROUND_TRIP: Duration = Duration::from_secs(1);
 /// On a thin link, each message raises the round trip for a moment. On another, only a lost packet does.
@@ -52,6 +55,16 @@ impl LinkEstimate {
     /// The bytes per second that the link sends. `None` until bulk data has tested that.
     pub fn send_rate(&self) -> Option<u64> {
         self.delivery_rate.or(self.send_rate)
+    }
+
+    /// The measured [rate](Self::send_rate), or the one that a long round trip suggests. `None` for a local network.
+    pub fn estimate_uplink_rate(&self) -> Option<u64> {
+        match self.send_rate() {
+            _ if self.is_local() && !self.is_slow() => None,
+            Some(rate) => Some(rate.max(1)),
+            None if self.is_thin() => Some(ASSUMED_THIN_RATE),
+            None => self.is_long().then_some(ASSUMED_LONG_RATE),
+        }
     }
 
     /// Whether the round trip is that of a local network.

@@ -5,7 +5,9 @@
 //! the chunks. Both decide what to send; the caller verifies and stores the data.
 
 mod bases;
+mod delivery;
 mod downloads;
+mod forecast;
 mod message;
 pub mod rows;
 #[cfg(test)]
@@ -18,8 +20,9 @@ use kumo_chain::CertifiedSnapshot;
 
 pub use bases::{BaseReport, Bases};
 pub use downloads::Downloads;
+pub use forecast::{Forecast, GrowthMeter};
 pub use message::{MemberUpdate, RowPiece, RowRange, RowRequest, SnapshotMessage, Supply};
-pub use uploads::{Inventory, ReplayLimits, Uploads};
+pub use uploads::{Inventory, PendingRowStream, ReplayLimits, Uploads};
 
 use crate::{
     replication::{Message, Peers},
@@ -31,9 +34,9 @@ pub type SharedSnapshot = Arc<CertifiedSnapshot>;
 
 /// The most hashes in one request.
 pub const MAX_REQUESTED_CHUNKS: usize = 4096;
-/// The most row streams of a supplier. Each has a model of about 30 MB, and three cores encode for about this many
-/// 2 Mbit/s links. Further peers get plain chunks.
-pub const MAX_ROW_STREAM_COUNT: usize = 8;
+/// The most row streams with different content that a supplier encodes at once. Each has a model of about 30 MB, and three
+/// cores encode this many for 2 Mbit/s links. Further peers get plain chunks.
+pub const MAX_ROW_ENCODING_COUNT: usize = 8;
 
 /// Queues `message` for `link`.
 pub fn send_message(peers: &mut Peers, link: LinkId, message: SnapshotMessage) {

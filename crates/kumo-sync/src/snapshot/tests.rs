@@ -18,7 +18,7 @@ const LIMITS: ReplayLimits = ReplayLimits {
 /// The size of every snapshot, in which each checkpoint counts as one byte.
 const SNAPSHOT_BYTES: u64 = 100;
 
-fn create_snapshot(checkpoint_count: u64) -> SharedSnapshot {
+pub(super) fn create_snapshot(checkpoint_count: u64) -> SharedSnapshot {
     let manifest = Manifest {
         checkpoint_count,
         confirmed_length: checkpoint_count,
@@ -93,11 +93,13 @@ impl Supplier {
             available: Some(snapshot),
             fast_forward_target: None,
             bases: Some(&self.bases),
+            forecast: None,
         };
         let estimate_bytes = |indexes: std::ops::Range<u64>| Some(indexes.end - indexes.start);
         self.uploads.advance(
+            Duration::ZERO,
             &mut self.peers,
-            &self.subscriptions,
+            (&self.subscriptions, |_| 0),
             inventory,
             LIMITS,
             estimate_bytes,
@@ -130,25 +132,22 @@ fn a_snapshot_is_recommended_only_if_replay_is_larger_by_the_margin() {
 }
 
 #[test]
-fn devices_with_a_base_get_a_snapshot_for_a_shorter_replay_while_streams_are_available() {
-    for (checkpoint_count, expected_count) in [(32, 0), (33, MAX_ROW_STREAM_COUNT)] {
-        let (mut supplier, base) = (Supplier::default(), create_snapshot(10));
-        for index in 0..MAX_ROW_STREAM_COUNT as u64 + 2 {
+fn devices_with_a_base_get_a_snapshot_for_a_shorter_replay_while_encodings_are_available() {
+    for (checkpoint_count, base_count, expected_count) in
+        [(32, 1, 0), (33, 1, 10), (33, 10, MAX_ROW_ENCODING_COUNT)]
+    {
+        let mut supplier = Supplier::default();
+        for index in 0..10 {
             add_peer(
                 &mut supplier.peers,
                 LinkId(index),
                 LinkKind::Downstream,
                 0..10,
             );
-            let report = BaseReport {
-                next_count: 10,
-                stored_count: 10,
-            };
-            (supplier.bases).record_report(PublicKey([index as u8; 32]), report, None);
+            report_base(&mut supplier.bases, index as u8, 10 - index % base_count);
         }
-        supplier
-            .bases
-            .select_retained([&base].into_iter(), |_| true);
+        let bases = Vec::from_iter((1..=10).map(create_snapshot));
+        supplier.bases.select_retained(bases.iter(), |_| true);
         let snapshot = create_snapshot(checkpoint_count);
         let mut offers = supplier.offer(&snapshot);
         offers.retain(|(_, supply)| *supply == Supply::Recommended);

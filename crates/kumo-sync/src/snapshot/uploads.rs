@@ -9,7 +9,9 @@ use std::{
 use kumo_log::Hash;
 
 use super::{
-    Bases, MAX_REQUESTED_CHUNKS, MAX_ROW_STREAM_COUNT, SharedSnapshot, SnapshotMessage, Supply,
+    Bases, Forecast, MAX_REQUESTED_CHUNKS, MAX_ROW_ENCODING_COUNT, RowRequest, SharedSnapshot,
+    SnapshotMessage, Supply,
+    delivery::{Delivery, DeliveryPlanner, Lag, ROW_STREAM_DIVISOR, SubscriberState},
     send_message,
 };
 use crate::{
@@ -21,9 +23,6 @@ use crate::{
 const RETENTION_TIME: Duration = Duration::from_secs(1800);
 /// The most snapshots that are kept for that reason.
 const MAX_RETAINED_COUNT: usize = 8;
-/// For a peer that can get only the changed rows, a snapshot counts as its size divided by this. Those rows take
-/// fewer bytes than their checkpoints, but both ends read every row.
-const ROW_STREAM_DIVISOR: u64 = 8;
 
 /// How much larger than a snapshot the checkpoints that it replaces must be, for a fast-forward.
 #[derive(Clone, Copy, Debug)]
@@ -46,6 +45,8 @@ pub struct Inventory<'a> {
     pub fast_forward_target: Option<&'a SharedSnapshot>,
     /// The bases that a row stream can use.
     pub bases: Option<&'a Bases>,
+    /// The growth of the chain, if this node is a confirmer.
+    pub forecast: Option<&'a Forecast>,
 }
 
 impl Inventory<'_> {
@@ -55,6 +56,17 @@ impl Inventory<'_> {
             .filter(|_| peer.estimate.is_slow())?
             .find_base_count(&peer.key)
     }
+}
+
+/// A request for rows that waits until its snapshot is stored.
+#[derive(Debug)]
+pub struct PendingRowStream {
+    /// The request.
+    pub request: RowRequest,
+    /// The snapshot that it names.
+    pub snapshot: SharedSnapshot,
+    /// The base that it names, if this node has that.
+    pub base: Option<SharedSnapshot>,
 }
 
 /// What each peer was offered and has requested.
@@ -80,10 +92,16 @@ struct Upload {
     /// The snapshot that the peer downloads, or was first told to. Its chunks are kept meanwhile.
     lease: Option<SharedSnapshot>,
     is_streaming: bool,
+    /// Present while the peer does not keep up by entries.
+    lag: Option<Lag>,
+    /// Whether it gets no checkpoints, because a snapshot that is yet to come will replace them.
+    is_withheld: bool,
     /// Until the peer has this checkpoint count, it gets snapshots instead of checkpoints.
     min_replayed_count: u64,
     requested: Vec<Hash>,
     has_ever_requested: bool,
+    /// While it is present, none of `requested` is sent plain.
+    pending_row_stream: Option<PendingRowStream>,
 }
 
 impl Uploads {
@@ -94,11 +112,18 @@ impl Uploads {
 
     /// Whether the peer of `link` is to get a snapshot instead of its next checkpoints.
     pub fn is_replay_paused(&self, link: LinkId) -> bool {
-        let offer = self
-            .links
-            .get(&link)
-            .and_then(|upload| upload.offer.as_ref());
-        offer.is_some_and(|(_, supply)| matches!(supply, Supply::Recommended | Supply::Forwarded))
+        self.links.get(&link).is_some_and(|upload| {
+            upload.is_withheld
+                || matches!(
+                    upload.offer,
+                    Some((_, Supply::Recommended | Supply::Forwarded))
+                )
+        })
+    }
+
+    /// The links whose peers get nothing until a later snapshot is certified.
+    pub fn iter_withheld_links(&self) -> impl Iterator<Item = LinkId> {
+        (self.links.iter()).filter_map(|(link, upload)| upload.is_withheld.then_some(*link))
     }
 
     /// The snapshot that the peer of `link` was last offered.
@@ -192,7 +217,24 @@ impl Uploads {
             upload.lease = Some(snapshot);
         }
         upload.has_ever_requested |= !hashes.is_empty();
-        upload.requested = hashes;
+        (upload.requested, upload.pending_row_stream) = (hashes, None);
+    }
+
+    /// Holds back the request of `link` until [`Self::take_row_streams`] returns `stream`.
+    pub fn defer_row_stream(&mut self, link: LinkId, stream: PendingRowStream) {
+        self.links.entry(link).or_default().pending_row_stream = Some(stream);
+    }
+
+    /// Takes the deferred streams whose snapshot `is_due`.
+    pub fn take_row_streams(
+        &mut self,
+        is_due: impl Fn(&SharedSnapshot) -> bool,
+    ) -> Vec<(LinkId, PendingRowStream)> {
+        let take_stream = |(link, upload): (&LinkId, &mut Upload)| {
+            let stream = (upload.pending_row_stream).take_if(|stream| is_due(&stream.snapshot))?;
+            Some((*link, stream))
+        };
+        self.links.iter_mut().filter_map(take_stream).collect()
     }
 
     /// Removes `hashes` from the request of `link`, because a row stream carries them.
@@ -225,7 +267,9 @@ impl Uploads {
 
     /// Takes a requested chunk that is in `stored`, for a link that has room for it.
     pub fn poll_chunk(&mut self, peers: &Peers, stored: &BTreeSet<Hash>) -> Option<(LinkId, Hash)> {
-        self.links.iter_mut().find_map(|(link, upload)| {
+        let links = self.links.iter_mut();
+        let mut links = links.filter(|(_, upload)| upload.pending_row_stream.is_none());
+        links.find_map(|(link, upload)| {
             let index = upload
                 .requested
                 .iter()
@@ -243,24 +287,29 @@ impl Uploads {
         for (link, upload) in &mut self.links {
             if !upload.requested.is_empty() && !upload.requested.iter().any(&can_supply) {
                 upload.requested.clear();
-                upload.lease = None;
+                (upload.lease, upload.pending_row_stream) = (None, None);
                 send_message(peers, *link, SnapshotMessage::ChunksRefused);
             }
         }
     }
 
     /// Sends each member the offers that changed for it. `estimate_bytes` gives the size of a range of
-    /// this node's checkpoints.
+    /// this node's checkpoints, and `count_stored_entries` the unsent entries that the peer of a link has already.
     pub fn advance(
         &mut self,
+        now: Duration,
         peers: &mut Peers,
-        subscriptions: &Subscriptions,
+        (subscriptions, count_stored_entries): (&Subscriptions, impl Fn(LinkId) -> u64),
         inventory: Inventory<'_>,
         limits: ReplayLimits,
         estimate_bytes: impl Fn(Range<u64>) -> Option<u64>,
     ) {
         let mut offers = Vec::new();
-        let mut lease_count = self.links.values().flat_map(|upload| &upload.lease).count();
+        // The checkpoint counts of the base and the target of each row stream. Peers with equal ones share an encoding.
+        let mut encodings = BTreeSet::from_iter(self.links.iter().filter_map(|(link, upload)| {
+            let base_count = inventory.find_base_count(peers.get(*link)?);
+            Some((base_count, upload.lease.as_ref()?.manifest.checkpoint_count))
+        }));
         for (link, peer) in peers.iter() {
             if peer.access != Access::Member
                 || peer.status.is_none_or(|status| status.needs_genesis)
@@ -274,18 +323,54 @@ impl Uploads {
                 |lease: &mut SharedSnapshot| lease.manifest.checkpoint_count <= peer_count;
             if upload.requested.is_empty() && upload.lease.take_if(has_passed).is_some() {
                 upload.is_streaming = true;
+                upload.lag = Some(Lag::new(now));
             }
             let lease = upload
                 .lease
                 .clone()
                 .filter(|lease| lease.manifest.checkpoint_count > peer_count);
+            let available_count =
+                (inventory.available).map_or(0, |snapshot| snapshot.manifest.checkpoint_count);
+            let encoding = (inventory.find_base_count(peer), available_count);
+            let has_encoding = lease.is_some()
+                || encodings.len() < MAX_ROW_ENCODING_COUNT
+                || encodings.contains(&encoding);
             // A newer offer would make the peer fast-forward twice, where replay usually costs less.
             let inventory = Inventory {
                 available: lease.as_ref().or(inventory.available),
-                bases: (inventory.bases)
-                    .filter(|_| lease.is_some() || lease_count < MAX_ROW_STREAM_COUNT),
+                bases: (inventory.bases).filter(|_| has_encoding),
                 ..inventory
             };
+            let exceeds_queue = |forecast: &Forecast| {
+                let unsent_bytes = estimate_bytes(
+                    peer_count.min(forecast.checkpoint_count)..forecast.checkpoint_count,
+                );
+                unsent_bytes.is_some_and(|bytes| {
+                    bytes as usize + peer.count_queued_bytes() >= peer.get_bulk_limit()
+                })
+            };
+            let is_planned = upload.is_streaming
+                && lease.is_none()
+                && next_index.is_some()
+                && peer.kind != LinkKind::Mesh
+                && (upload.lag.is_some() || inventory.forecast.is_some_and(exceeds_queue));
+            let delivery = (inventory.forecast.filter(|_| is_planned)).and_then(|forecast| {
+                let planner = DeliveryPlanner {
+                    now,
+                    forecast,
+                    snapshot: inventory.available,
+                    margin_bytes: limits.margin_bytes,
+                    estimate_bytes: &estimate_bytes,
+                };
+                let subscriber = SubscriberState {
+                    estimate: peer.estimate,
+                    checkpoint_count: peer_count,
+                    base_count: inventory.find_base_count(peer),
+                    stored_entry_count: count_stored_entries(link),
+                };
+                planner.select_delivery(&subscriber, upload.lag.get_or_insert(Lag::new(now)))
+            });
+            upload.record_delivery(link, delivery, inventory.available);
             let offer = upload.select_offer(peer, peer_count, inventory, limits, &estimate_bytes);
             let is_fast_forward = offer.is_some_and(|(_, supply)| supply != Supply::Available);
             upload.is_streaming |= !is_fast_forward && next_index.is_some();
@@ -293,7 +378,7 @@ impl Uploads {
                 .lease
                 .take_if(|_| !is_fast_forward && upload.requested.is_empty());
             if let Some((snapshot, Supply::Recommended)) = offer {
-                lease_count += usize::from(upload.lease.is_none());
+                encodings.extend(upload.lease.is_none().then_some(encoding));
                 upload.lease.get_or_insert_with(|| snapshot.clone());
             }
             // A node's route to the hubs has newer snapshots than the node, unless it is behind.
@@ -325,6 +410,29 @@ impl Uploads {
 }
 
 impl Upload {
+    /// Records a result of [`DeliveryPlanner::select_delivery`], whose step leads to `snapshot`.
+    fn record_delivery(
+        &mut self,
+        link: LinkId,
+        delivery: Option<Delivery>,
+        snapshot: Option<&SharedSnapshot>,
+    ) {
+        let is_withheld = delivery == Some(Delivery::Withheld);
+        if std::mem::replace(&mut self.is_withheld, is_withheld) != is_withheld
+            || delivery == Some(Delivery::Step)
+        {
+            let delivery = delivery.unwrap_or(Delivery::Entries);
+            tracing::info!(?link, ?delivery, "changed the delivery to a subscriber");
+        }
+        match (delivery, snapshot) {
+            (None, _) => self.lag = None,
+            (Some(Delivery::Step), Some(snapshot)) => {
+                self.min_replayed_count = snapshot.manifest.checkpoint_count;
+            }
+            _ => {}
+        }
+    }
+
     fn select_offer<'a>(
         &self,
         peer: &Peer,
@@ -364,6 +472,7 @@ impl Upload {
             false => snapshot.byte_count.saturating_add(limits.margin_bytes),
         };
         let is_recommended = is_ahead(&snapshot)
+            && !self.is_withheld
             && estimate_bytes(peer_count..snapshot.manifest.checkpoint_count).is_none_or(
                 |replay_bytes| {
                     peer_count < self.min_replayed_count

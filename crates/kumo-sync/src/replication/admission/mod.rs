@@ -48,8 +48,6 @@ pub struct Load<'a> {
     pub confirmer_count: usize,
     /// The confirmed entries that this node's view lacks.
     pub unapplied_count: u64,
-    /// The held and confirmed entries that the median subscriber has not been sent, if most have slow links.
-    pub unsent_count: Option<u64>,
     /// The lengths of a log.
     pub get_lengths: &'a dyn Fn(&LogId) -> LogLengths,
 }
@@ -174,10 +172,8 @@ impl AdmissionQueue {
     ) -> bool {
         // A view that has stopped, as on a full disk, must not stop the camps.
         let is_lagging = load.unapplied_count >= self.credit.window;
-        let is_admitted = balance.admits_backlog
-            && (!is_lagging || now >= self.lagging_admission_at)
-            && (load.unsent_count < Some(24_576)
-                || now >= self.lagging_admission_at + 4 * LAGGING_INTERVAL);
+        let is_admitted =
+            balance.admits_backlog && (!is_lagging || now >= self.lagging_admission_at);
         if is_admitted {
             let batch_count = entry_count.div_ceil(LAGGING_BATCH_ENTRIES) as u32;
             self.lagging_admission_at = now + LAGGING_INTERVAL * batch_count;

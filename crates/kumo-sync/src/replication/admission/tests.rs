@@ -41,7 +41,6 @@ impl Fixture {
         let load = Load {
             confirmer_count: CONFIRMER_COUNT,
             unapplied_count: self.unapplied_count,
-            unsent_count: None,
             get_lengths: &|_| *self.lengths.borrow(),
         };
         action(&mut self.queue, load)

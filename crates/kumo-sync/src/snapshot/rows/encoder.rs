@@ -14,10 +14,9 @@ const PIECE_BYTES: usize = 128 << 10;
 /// A piece takes no further base row from this many bytes of them.
 const MAX_BASE_BYTES: usize = 8 * PIECE_BYTES;
 
-/// The sender's state of one stream. Its methods read files and take long, so they run in jobs.
+/// The model of one encoding. Its methods read files and take long, so they run in jobs.
 pub(super) struct StreamEncoder {
     store: SnapshotStore,
-    stream_id: u32,
     model: Option<RowEncoder>,
     /// The chunk that is partly encoded.
     cursor: Option<RowCursor>,
@@ -28,10 +27,9 @@ pub(super) struct StreamEncoder {
 
 impl StreamEncoder {
     /// `base_chunks` are the row chunks of a snapshot that the receiver stores, or none.
-    pub fn new(store: SnapshotStore, stream_id: u32, base_chunks: Vec<Hash>) -> Self {
+    pub fn new(store: SnapshotStore, base_chunks: Vec<Hash>) -> Self {
         Self {
             store,
-            stream_id,
             model: None,
             cursor: None,
             base_chunks,
@@ -40,6 +38,7 @@ impl StreamEncoder {
     }
 
     /// Encodes rows of `chunk` from `first_row` on. Calls must be by ascending key, and finish each chunk.
+    /// Each stream that carries the piece sets its `stream_id`.
     pub fn encode_piece(&mut self, chunk: Hash, first_row: u32) -> Result<RowPiece, StoreError> {
         let mut cursor = match self.cursor.take() {
             Some(cursor) => cursor,
@@ -59,7 +58,7 @@ impl StreamEncoder {
             &rows.iter().collect::<Vec<_>>(),
         );
         let piece = RowPiece {
-            stream_id: self.stream_id,
+            stream_id: 0,
             rows: RowRange {
                 chunk,
                 indexes: first_row..cursor.row_index(),

@@ -113,11 +113,13 @@ impl Transfer {
         .is_empty()
     }
 
+    /// The next piece of a stream. `None` if its window is full, or if it has ended or failed.
     pub fn encode_piece(&mut self) -> Option<RowPiece> {
-        let mut job = self.sender.poll_job(|_| true)?;
-        let piece = job.run().unwrap();
-        assert!(self.sender.finish_job(job, Some(&piece)));
-        Some(piece)
+        if let Some(mut job) = self.sender.poll_job(|_| true) {
+            let piece = job.run().ok();
+            self.sender.finish_job(job, piece);
+        }
+        Some(self.sender.poll_piece(|_| true)?.1)
     }
 
     pub fn deliver_piece(&mut self) -> Option<()> {

@@ -36,10 +36,11 @@ pub fn check_row_assembly(input: &[u8]) {
         let hash = hashes[usize::from(value) % hashes.len()];
         let mut piece = None;
         match action % ACTION_COUNT {
-            0 => piece = try_encode_piece(&mut transfer),
-            1 => drop(try_encode_piece(&mut transfer)),
+            0 => piece = transfer.encode_piece(),
+            1 => drop(transfer.encode_piece()),
             2 => {
-                piece = try_encode_piece(&mut transfer)
+                piece = transfer
+                    .encode_piece()
                     .map(|piece| change_piece(piece, selector, value, hash))
             }
             3 => piece = transfer.sent_pieces.get(usize::from(selector)).cloned(),
@@ -58,17 +59,6 @@ pub fn check_row_assembly(input: &[u8]) {
     finish_decoding(&mut transfer, running_job);
     finish_transfer(&mut transfer);
     transfer.assert_complete();
-}
-
-/// A changed request can make the encoder fail, which ends its stream.
-fn try_encode_piece(transfer: &mut Transfer) -> Option<RowPiece> {
-    let mut job = transfer.sender.poll_job(|_| true)?;
-    let piece = job.run().ok();
-    assert!(transfer.sender.finish_job(job, piece.as_ref()));
-    if piece.is_none() {
-        transfer.sender.stop_stream(LINK);
-    }
-    piece
 }
 
 /// Maps half of the bytes to small indexes, and the others to the largest ones.

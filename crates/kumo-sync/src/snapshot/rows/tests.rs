@@ -1,4 +1,4 @@
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use kumo_log::Hash;
 
@@ -8,7 +8,10 @@ use super::{
     sender::MAX_JOB_COUNT,
     *,
 };
-use crate::{snapshot::MAX_ROW_STREAM_COUNT, topology::LinkId};
+use crate::{
+    snapshot::{MAX_ROW_ENCODING_COUNT, RowRequest},
+    topology::LinkId,
+};
 
 const SLOW_LINK: IdleLink = IdleLink {
     round_trip: Duration::from_millis(600),
@@ -168,26 +171,108 @@ fn only_a_link_that_may_be_fast_gets_plain_chunks_while_it_waits_for_the_encoder
     }
 }
 
+/// Starts a stream of every chunk on `link`, from `first_row` on. Its id is that of the link.
+fn start_stream(transfer: &mut Transfer, link: LinkId, first_row: u32) -> bool {
+    let hashes = transfer.snapshot.manifest.row_chunks.clone();
+    let request = RowRequest {
+        stream_id: link.0 as u32,
+        checkpoint_count: 2,
+        base_count: 1,
+        partial_chunk: Some((hashes[0], first_row)),
+        hashes,
+    };
+    transfer.start_stream(link, &request)
+}
+
+/// Sends the pieces of the links that `has_capacity`, without acknowledgments. Returns them, and the number of jobs.
+fn send_pieces(
+    sender: &mut RowSender,
+    has_capacity: impl Fn(LinkId) -> bool,
+) -> (BTreeMap<LinkId, Vec<RowPiece>>, usize) {
+    let (mut pieces, mut job_count) = (BTreeMap::<_, Vec<_>>::new(), 0);
+    loop {
+        while let Some((link, piece)) = sender.poll_piece(&has_capacity) {
+            assert_eq!(u64::from(piece.stream_id), link.0);
+            pieces.entry(link).or_default().push(RowPiece {
+                stream_id: 0,
+                ..piece
+            });
+        }
+        let Some(mut job) = sender.poll_job(&has_capacity) else {
+            return (pieces, job_count);
+        };
+        let piece = job.run().unwrap();
+        assert_eq!(sender.finish_job(job, Some(piece)), []);
+        job_count += 1;
+    }
+}
+
 #[test]
-fn streams_are_limited_and_take_turns_at_parallel_jobs() {
-    let mut transfer = Transfer::new(&Rows::new(), &generate_rows(1, 8, 8));
-    let links: Vec<_> = (0..10)
-        .map(LinkId)
-        .filter(|link| transfer.send_request(*link))
-        .collect();
-    assert_eq!(links.len(), MAX_ROW_STREAM_COUNT);
-    for expected in links.repeat(MAX_JOB_COUNT).chunks(MAX_JOB_COUNT) {
+fn streams_with_the_same_base_and_target_are_encoded_once_and_none_waits_for_another() {
+    let mut transfer = Transfer::new(&generate_rows(1, 300, 20), &generate_rows(1, 400, 20));
+    let (stalled_link, late_link) = (LinkId(0), LinkId(20));
+    assert!((0..20).all(|link| start_stream(&mut transfer, LinkId(link), 0)));
+    let (pieces, job_count) = send_pieces(&mut transfer.sender, |link| link != stalled_link);
+    let expected = &pieces[&LinkId(1)];
+    assert_eq!((pieces.len(), job_count), (19, expected.len()));
+    assert!(pieces.values().all(|actual| actual == expected));
+    for link in [stalled_link, late_link] {
+        assert!(link == stalled_link || start_stream(&mut transfer, link, 0));
+        let (pieces, job_count) = send_pieces(&mut transfer.sender, |_| true);
+        assert_eq!((&pieces[&link], job_count), (expected, 0));
+    }
+    assert_eq!(transfer.sender.iter_snapshots().count(), 0);
+}
+
+#[test]
+fn an_idle_link_of_a_shared_encoding_gets_its_last_chunk_plain() {
+    let mut transfer = Transfer::new(&Rows::new(), &generate_rows(1, 2_400, 500));
+    let (idle_link, other_link) = (LinkId(0), LinkId(1));
+    assert!(
+        start_stream(&mut transfer, idle_link, 0) && start_stream(&mut transfer, other_link, 0)
+    );
+    let (chunks, sender) = (&transfer.snapshot.manifest.row_chunks, &mut transfer.sender);
+    let mut job = sender.poll_job(|_| true).unwrap();
+    let piece = job.run().unwrap();
+    sender.finish_job(job, Some(piece));
+    sender.poll_piece(|link| link == idle_link).unwrap();
+    sender.handle_acknowledgment(idle_link, 0, 1);
+    let fast_link = IdleLink::default();
+    let plain_chunk = sender.poll_plain_chunk(|link| (link == idle_link).then_some(fast_link));
+    assert_eq!(plain_chunk, Some((idle_link, chunks[chunks.len() - 1])));
+    assert_eq!(sender.stop_stream(idle_link), chunks[..chunks.len() - 1]);
+    assert_eq!(sender.stop_stream(other_link), chunks[..]);
+}
+
+#[test]
+fn encodings_are_limited_and_take_turns_at_parallel_jobs() {
+    let mut transfer = Transfer::new(&Rows::new(), &generate_rows(1, 80, 8));
+    let started =
+        (0..10).filter(|index| start_stream(&mut transfer, LinkId(*index), *index as u32));
+    assert_eq!(started.count(), MAX_ROW_ENCODING_COUNT);
+    let ids = Vec::from_iter(1..=MAX_ROW_ENCODING_COUNT as u64);
+    for expected in ids.repeat(MAX_JOB_COUNT).chunks(MAX_JOB_COUNT) {
         let jobs = Vec::from_iter(std::iter::from_fn(|| transfer.sender.poll_job(|_| true)));
-        assert_eq!(Vec::from_iter(jobs.iter().map(|job| job.link)), expected);
+        assert_eq!(
+            Vec::from_iter(jobs.iter().map(|job| job.encoding_id)),
+            expected
+        );
         for mut job in jobs {
             let piece = job.run().unwrap();
-            assert!(transfer.sender.finish_job(job, Some(&piece)));
+            transfer.sender.finish_job(job, Some(piece));
+            assert!(transfer.sender.poll_piece(|_| true).is_some());
         }
     }
+    // The failure of a job ends no later stream.
     let job = transfer.sender.poll_job(|_| true).unwrap();
     transfer.sender.retain_streams(|_| false);
-    assert!(transfer.send_request(job.link));
-    assert!(!transfer.sender.finish_job(job, None));
+    assert!(start_stream(&mut transfer, LINK, 0));
+    assert_eq!(transfer.sender.finish_job(job, None), []);
+    let job = transfer.sender.poll_job(|_| true).unwrap();
+    assert_eq!(
+        transfer.sender.finish_job(job, None),
+        [(LINK, transfer.list_missing())]
+    );
 }
 
 #[test]
