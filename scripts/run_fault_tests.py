@@ -33,7 +33,7 @@ def check_case(state: str, case: str, binary: Path) -> bool:
         result = subprocess.run(
             [*NAMESPACE_COMMAND, "timeout", str(TIMEOUT_SECONDS), *script, *flags],
             cwd=REPOSITORY,
-            env={**os.environ, "KUMO_BINARY": str(binary), "KUMO_REPOSITORY": str(REPOSITORY)},
+            env={**os.environ, "KUMO_BINARY": str(binary)},
             stdin=subprocess.DEVNULL,
             capture_output=True,
             text=True,

@@ -3,7 +3,12 @@
 --control sends the same issue without the enclosing batch.
 """
 
-from fault_tests.harness.rights_support import *
+import json
+
+from fault_tests.harness.fleet import run_fleet_scenario
+from fault_tests.harness.operations import build_batch, build_stock
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.scenario import check_condition
 
 
 def run_test(fleet):
@@ -17,13 +22,13 @@ def run_test(fleet):
     issue = build_stock("issue", "north", "insulin", 4, lot="L1", operator="boris")
     tablet.try_operation(issue if IS_CONTROL else build_batch(issue, operator="amina"), token)
     fleet.connect(tablet, idle_seconds=0)
-    lines = [line for line in hub.list_items("stock-card", site="north", item="insulin") if line["change"] < 0]
+    lines = [line for line in hub.list_items("/v1/stock-card", site="north", item="insulin") if line["change"] < 0]
     outflows = hub.get_json("/v1/reports/recall", item="insulin", lot="L1")["outflows"]
     print(f"card: {lines}\nrecall: {outflows}")
-    fleet.check_condition(
+    check_condition(
         all("amina" in json.dumps(line) for line in lines),
         f"operators of the card's outflows: {[line.get('operator') for line in lines]}; signed in: amina",
     )
 
 
-run_scenario(run_test)
+run_fleet_scenario(run_test)

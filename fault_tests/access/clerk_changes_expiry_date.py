@@ -3,7 +3,10 @@
 --control signs the clerk in on a node without the admin role.
 """
 
-from fault_tests.harness.rights_support import *
+from fault_tests.harness.fleet import run_fleet_scenario
+from fault_tests.harness.operations import build_stock
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.scenario import check_condition
 
 
 def run_test(fleet):
@@ -18,12 +21,12 @@ def run_test(fleet):
         {"type": "lot.set", "item": "insulin", "lot": "L1", "expires_on": "2099-01-31", "operator": "amina"}, token
     )
     fleet.connect(tablet, idle_seconds=0)
-    expires_on = hub.list_items("lots", view="confirmed")[0]["expires_on"]
+    expires_on = hub.list_items("/v1/lots", view="confirmed")[0]["expires_on"]
     receipt = tablet.try_operation(build_stock("issue", "north", "insulin", 1, lot="L1"))
-    fleet.check_condition(
+    check_condition(
         expires_on == "2020-01-31" and not receipt,
         f"confirmed expires_on={expires_on}, expected 2020-01-31; issue on another device: {receipt}",
     )
 
 
-run_scenario(run_test)
+run_fleet_scenario(run_test)

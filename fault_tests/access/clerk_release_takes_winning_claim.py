@@ -4,7 +4,10 @@ The clerk claims and releases a task offline, while another device's claim is co
 --control: the clerk works on a node that has only the `writer` role.
 """
 
-from fault_tests.harness.clients_support import *
+from fault_tests.harness.access import sign_in_clerk
+from fault_tests.harness.fleet import run_fleet_scenario
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.scenario import check_condition
 
 
 def run_test(fleet):
@@ -16,13 +19,13 @@ def run_test(fleet):
     fleet.disconnect(laptop)
     tablet.write_confirmed({"type": "task.claim", "task": "unload"})
     receipts = [
-        laptop.write_operation({"type": operation_type, "task": "unload", "operator": "amina"}, token)
+        laptop.write_operation({"type": operation_type, "task": "unload", "operator": "amina"}, token=token)
         for operation_type in ("task.claim", "task.release")
     ]
     fleet.connect(laptop, tablet, idle_seconds=0)
     outcomes = [laptop.get_receipt(receipt)["reason"] or "applied" for receipt in receipts]
-    owner = tablet.list_items("tasks", view="confirmed")[0]["owner"]
-    fleet.check_condition(owner == "tablet", f"owner={owner}, expected tablet; the clerk's outcomes: {outcomes}")
+    owner = tablet.list_items("/v1/tasks", view="confirmed")[0]["owner"]
+    check_condition(owner == "tablet", f"owner={owner}, expected tablet; the clerk's outcomes: {outcomes}")
 
 
-run_scenario(run_test)
+run_fleet_scenario(run_test)

@@ -3,7 +3,11 @@
 The clerk passes each row's `instance`, as docs/ledger.md advises for a form. --control omits that field.
 """
 
-from fault_tests.harness.clients_support import *
+from fault_tests.harness.access import sign_in_clerk
+from fault_tests.harness.fleet import run_fleet_scenario
+from fault_tests.harness.operations import build_stock
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.scenario import check_condition
 
 
 def run_test(fleet):
@@ -18,11 +22,11 @@ def run_test(fleet):
         ("reservations", {"type": "stock.release", "reservation": "clinic"}),
         ("tasks", {"type": "task.complete", "task": "unload"}),
     ]:
-        instance = {} if IS_CONTROL else {"instance": hub.list_items(route, instances="true")[0]["instance"]}
+        instance = {} if IS_CONTROL else {"instance": hub.list_items(f"/v1/{route}", instances="true")[0]["instance"]}
         hub.try_operation({**operation, **instance, "operator": "amina"}, token)
         fleet.connect(tablet, idle_seconds=0)
-        row_count = len(tablet.list_items(route, view="confirmed"))
-        fleet.check_condition(row_count == 1, f"{row_count} {route} after the clerk's {operation['type']}; expected 1")
+        row_count = len(tablet.list_items(f"/v1/{route}", view="confirmed"))
+        check_condition(row_count == 1, f"{row_count} {route} after the clerk's {operation['type']}; expected 1")
 
 
-run_scenario(run_test)
+run_fleet_scenario(run_test)

@@ -3,7 +3,11 @@
 --control sends the same change as a `stock.adjust`.
 """
 
-from fault_tests.harness.rights_support import *
+from fault_tests.harness.fleet import run_fleet_scenario
+from fault_tests.harness.operations import build_protection, build_stock
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.scenario import check_condition
+from fault_tests.harness.waiting import RequestError
 
 
 def run_test(fleet):
@@ -31,15 +35,15 @@ def run_test(fleet):
         else {"type": "stock.reconcile", "period": 0, "lines": [line]}
     )
     try:
-        hub.write_operation({**operation, "operator": "amina"}, hub.open_session("amina", "1234"))
+        hub.write_operation({**operation, "operator": "amina"}, token=hub.open_session("amina", "1234"))
     except RequestError as error:
         if error.status not in (400, 403, 409):
             raise
         print(f"refused: {error}")
     hub.wait_for_confirmation()
-    print(f"card: {hub.list_items('stock-card', site='south', item='insulin')}")
+    print(f"card: {hub.list_items('/v1/stock-card', site='south', item='insulin')}")
     row = hub.get_stock_row("south", "insulin", "L1", view="confirmed")
-    fleet.check_condition(row["quantity"] == 100, f"confirmed row: {row}, expected the quantity 100")
+    check_condition(row["quantity"] == 100, f"confirmed row: {row}, expected the quantity 100")
 
 
-run_scenario(run_test)
+run_fleet_scenario(run_test)

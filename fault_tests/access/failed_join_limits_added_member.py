@@ -4,7 +4,12 @@ A laptop's uplink fails when a tablet joins for `north`. The hub's admin adds th
 tablet works at `south`. The laptop then reconnects. With --control, the laptop is stopped during the join.
 """
 
-from fault_tests.harness.rechecks_support import *
+from fault_tests.harness.access import create_invitation, get_member_sites, start_join
+from fault_tests.harness.fleet import run_fleet_scenario
+from fault_tests.harness.operations import build_stock
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.scenario import check_condition
+from fault_tests.harness.waiting import wait_until
 
 
 def run_test(fleet):
@@ -21,15 +26,15 @@ def run_test(fleet):
     if IS_CONTROL:
         laptop.start_process()
     fleet.disconnect(laptop)
-    tablet.load_identity()
+    tablet.read_identity().use_configured_peers_only()
     hub.run_command("member", "add", tablet.public_key, "--name", "tablet", "--role=writer")
     tablet.start_process(*tablet.list_network_flags(), "--peer", f"hub=127.0.0.1:{hub.peer_port}")
     wait_until(lambda: tablet.write_confirmed(build_stock("receive", "south", "rice", 100)), "a write at south")
     fleet.connect(laptop, idle_seconds=2)
     sites = get_member_sites(hub, "tablet")
-    fleet.check_condition(sites is None, f"sites of the device that was added without any: {sites}")
+    check_condition(sites is None, f"sites of the device that was added without any: {sites}")
     receipt = tablet.try_operation(build_stock("issue", "south", "rice", 1))
-    fleet.check_condition(receipt, f"its write at south: {receipt}")
+    check_condition(receipt, f"its write at south: {receipt}")
 
 
-run_scenario(run_test)
+run_fleet_scenario(run_test)

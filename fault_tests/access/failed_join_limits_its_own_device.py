@@ -4,7 +4,10 @@ A laptop's uplink fails when a device joins for `north`. The laptop reconnects a
 --control, the laptop's token is never used.
 """
 
-from fault_tests.harness.rechecks_support import *
+from fault_tests.harness.access import create_invitation, get_member_sites, start_join
+from fault_tests.harness.fleet import run_fleet_scenario
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.scenario import check_condition
 
 
 def run_test(fleet):
@@ -22,7 +25,7 @@ def run_test(fleet):
     tablet.run_command("join", create_invitation(hub, "tablet"), *tablet.list_network_flags())
     fleet.connect(laptop, idle_seconds=1)
     sites = get_member_sites(hub, "tablet")
-    fleet.check_condition(sites is None, f"sites of the device that joined without any: {sites}")
+    check_condition(sites is None, f"sites of the device that joined without any: {sites}")
 
 
-run_scenario(run_test)
+run_fleet_scenario(run_test)

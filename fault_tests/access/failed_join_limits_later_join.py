@@ -4,7 +4,10 @@ A device tries to join for the site `north`, through a laptop that loses its upl
 admin that lacks the `writer` role. The laptop reconnects. With --control, that admin is a writer too.
 """
 
-from fault_tests.harness.rechecks_support import *
+from fault_tests.harness.access import create_invitation, get_member_sites, start_join
+from fault_tests.harness.fleet import run_fleet_scenario
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.scenario import check_condition
 
 
 def run_test(fleet):
@@ -23,7 +26,7 @@ def run_test(fleet):
         raise RuntimeError("expected the second join to succeed")
     fleet.connect(laptop, idle_seconds=1)
     sites = get_member_sites(hub, "tablet")
-    fleet.check_condition(sites is None, f"sites of the device that joined without any: {sites}")
+    check_condition(sites is None, f"sites of the device that joined without any: {sites}")
 
 
-run_scenario(run_test)
+run_fleet_scenario(run_test)

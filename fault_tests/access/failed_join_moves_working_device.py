@@ -4,7 +4,12 @@ A laptop's uplink fails when a device joins for `north`. The hub then enrols a d
 the laptop reconnects afterwards. With --control, the laptop's token is never used.
 """
 
-from fault_tests.harness.rechecks_support import *
+from fault_tests.harness.access import create_invitation, get_member_sites, start_join
+from fault_tests.harness.fleet import run_fleet_scenario
+from fault_tests.harness.operations import build_stock
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.scenario import check_condition
+from fault_tests.harness.waiting import wait_until
 
 
 def run_test(fleet):
@@ -22,17 +27,17 @@ def run_test(fleet):
 
     tablet = fleet.create_node("second")
     tablet.run_command("join", create_invitation(hub, "tablet", "--site=south"), *tablet.list_network_flags())
-    tablet.load_identity()
+    tablet.read_identity().use_configured_peers_only()
     tablet.start_process(*tablet.list_network_flags(), "--peer", f"hub=127.0.0.1:{hub.peer_port}")
     wait_until(lambda: tablet.write_confirmed(build_stock("receive", "south", "rice", 100)), "a write at south")
     fleet.connect(laptop, idle_seconds=1)
 
     sites = get_member_sites(hub, "tablet")
-    fleet.check_condition(sites == ["south"], f"sites of the device that joined for south: {sites}")
+    check_condition(sites == ["south"], f"sites of the device that joined for south: {sites}")
     receipt = tablet.try_operation(build_stock("receive", "north", "rice", 1))
-    fleet.check_condition(not receipt, f"its write at north: {receipt}")
+    check_condition(not receipt, f"its write at north: {receipt}")
     receipt = tablet.try_operation(build_stock("issue", "south", "rice", 1))
-    fleet.check_condition(receipt, f"its write at south: {receipt}")
+    check_condition(receipt, f"its write at south: {receipt}")
 
 
-run_scenario(run_test)
+run_fleet_scenario(run_test)

@@ -4,7 +4,10 @@ A device tries twice to join without sites, through a laptop that is first stopp
 admin limits the name to `north` and adds the key. The laptop then reconnects. With --control, there is no second attempt.
 """
 
-from fault_tests.harness.rechecks_support import *
+from fault_tests.harness.access import create_invitation, get_member_sites, start_join
+from fault_tests.harness.fleet import run_fleet_scenario
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.scenario import check_condition
 
 
 def run_test(fleet):
@@ -21,14 +24,14 @@ def run_test(fleet):
     if tablet.join_result.returncode == 0:
         raise RuntimeError("expected each join to fail")
     fleet.disconnect(laptop)
-    tablet.load_identity()
+    tablet.read_identity().use_configured_peers_only()
     hub.write_confirmed({"type": "member.set_sites", "member": "tablet", "sites": ["north"]})
     hub.run_command("member", "add", tablet.public_key, "--name", "tablet", "--role=writer")
     if (sites := get_member_sites(hub, "tablet")) != ["north"]:
         raise RuntimeError(f"expected the sites ['north'], got {sites}")
     fleet.connect(laptop, idle_seconds=1)
     sites = get_member_sites(hub, "tablet")
-    fleet.check_condition(sites == ["north"], f"sites of the device that was limited to `north`: {sites}")
+    check_condition(sites == ["north"], f"sites of the device that was limited to `north`: {sites}")
 
 
-run_scenario(run_test)
+run_fleet_scenario(run_test)

@@ -6,7 +6,13 @@
 --control: the offline admin invites another name, and the wipe and the earlier member are left out.
 """
 
-from fault_tests.harness.rights_support import *
+import shutil
+
+from fault_tests.harness.fleet import run_fleet_scenario
+from fault_tests.harness.operations import build_stock
+from fault_tests.harness.options import IS_CONTROL, get_option
+from fault_tests.harness.proxy import Proxy
+from fault_tests.harness.scenario import check_condition
 
 
 def join_device(fleet, inviter, token, name):
@@ -17,8 +23,8 @@ def join_device(fleet, inviter, token, name):
         if "answered" not in result.stderr:
             raise RuntimeError(result.stderr)
         return print(f"{inviter.name} refuses the token: {result.stderr}")
-    device.load_identity()
-    device.proxy = Proxy(fleet.hub.peer_port)
+    device.read_identity().use_configured_peers_only()
+    device.proxy = Proxy(fleet.hub.peer_port, is_open=False)
     settings_path = device.directory / "kumo.toml"
     settings_path.write_text(f'configured_peers_only = true\npeers = ["hub={device.proxy.address}"]\n')
     device.start_process(*device.list_network_flags())
@@ -48,9 +54,9 @@ def test_stale_invitation(fleet, laptop):
         join_device(fleet, laptop, token, "other")
     fleet.connect(tablet, idle_seconds=0)
     receipt = hub.get_receipt(issue)
-    fleet.check_condition(
+    check_condition(
         receipt["outcome"] == "applied",
-        f"issue with guaranteed={issue['guaranteed']}: {receipt}; site rights: {hub.list_items('site-rights')}",
+        f"issue with guaranteed={issue['guaranteed']}: {receipt}; site rights: {hub.list_items('/v1/site-rights')}",
     )
 
 
@@ -64,7 +70,7 @@ def test_wiped_inviter(fleet, laptop):
     fleet.connect(laptop)
     if tablet := token and join_device(fleet, laptop, token, "tablet-9"):
         receipt = tablet.try_operation(build_stock("receive", "south", "insulin", 1))
-        fleet.check_condition(not receipt, f"write at south by a device that was invited for north: {receipt}")
+        check_condition(not receipt, f"write at south by a device that was invited for north: {receipt}")
 
 
 def test_reused_name(fleet, _):
@@ -74,7 +80,7 @@ def test_reused_name(fleet, _):
         hub.run_command("member", "remove", "tablet-5")
     if tablet := (token := create_invitation(hub, "tablet-5")) and join_device(fleet, hub, token, "tablet-5"):
         receipt = tablet.try_operation(build_stock("receive", "south", "insulin", 1))
-        fleet.check_condition(receipt, f"write at south by a device that was invited without sites: {receipt}")
+        check_condition(receipt, f"write at south by a device that was invited without sites: {receipt}")
 
 
 def run_test(fleet):
@@ -84,4 +90,4 @@ def run_test(fleet):
         tests[trigger](fleet, laptop)
 
 
-run_scenario(run_test)
+run_fleet_scenario(run_test)

@@ -4,7 +4,12 @@ A tablet's name is limited to north before its enrolment, and the tablet is late
 key takes its name. That key must not be limited to north. With --control, the first limit follows the enrolment.
 """
 
-from fault_tests.harness.shelves_support import *
+import shutil
+
+from fault_tests.harness.fleet import run_fleet_scenario
+from fault_tests.harness.operations import build_stock
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.scenario import check_condition
 
 
 def run_test(fleet):
@@ -18,7 +23,7 @@ def run_test(fleet):
         shutil.rmtree(fleet.root / f"{tablet.name}{suffix}", ignore_errors=True)
     tablet = fleet.add_device("tablet")
     sites = [site for site in ("north", "south") if tablet.try_operation(build_stock("receive", site, "rice", 1))]
-    fleet.check_condition("south" in sites, f"the new key may use {sites}")
+    check_condition("south" in sites, f"the new key may use {sites}")
 
 
-run_scenario(run_test)
+run_fleet_scenario(run_test)

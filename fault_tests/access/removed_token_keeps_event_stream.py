@@ -3,7 +3,14 @@
 --control opens each event stream after the removal instead of before it.
 """
 
-from fault_tests.harness.rights_support import *
+import contextlib
+import http.client
+import time
+
+from fault_tests.harness.fleet import run_fleet_scenario
+from fault_tests.harness.operations import build_stock
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.scenario import check_condition
 
 MARKER = "written-after-the-removal"
 
@@ -32,14 +39,14 @@ def run_test(fleet):
         "ended session": hub.open_session("amina", "1234"),
     }
     streams = {} if IS_CONTROL else {name: open_event_stream(hub, token) for name, token in tokens.items()}
-    hub.send_request("DELETE", "/v1/accounts/donor")
-    hub.send_request("DELETE", "/v1/session", token=tokens["ended session"])
+    hub.call_api("DELETE", "/v1/accounts/donor")
+    hub.call_api("DELETE", "/v1/session", token=tokens["ended session"])
     time.sleep(20)
     new_streams = {name: open_event_stream(hub, token) for name, token in tokens.items()}
     print(f"status of new requests: { {name: response.status for name, response in new_streams.items()} }")
     hub.write_confirmed(build_stock("receive", "north", "insulin", 10, note=MARKER))
     for name, response in (streams or new_streams).items():
-        fleet.check_condition(not has_marker(response), f"the {name} gets no entry that was written 20 s later")
+        check_condition(not has_marker(response), f"the {name} gets no entry that was written 20 s later")
 
 
-run_scenario(run_test)
+run_fleet_scenario(run_test)

@@ -4,7 +4,10 @@ The inviter is an admin without the `writer` role, and is stopped during the fir
 failed attempt.
 """
 
-from fault_tests.harness.rechecks_support import *
+from fault_tests.harness.access import create_invitation, start_join
+from fault_tests.harness.fleet import run_fleet_scenario
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.scenario import check_condition
 
 
 def run_test(fleet):
@@ -19,7 +22,7 @@ def run_test(fleet):
     fleet.connect(laptop)
     for _ in range(2):
         start_join(tablet, token).join()
-    fleet.check_condition(tablet.join_result.returncode == 0, f"the join's stderr is {tablet.join_result.stderr!r}")
+    check_condition(tablet.join_result.returncode == 0, f"the join's stderr is {tablet.join_result.stderr!r}")
 
 
-run_scenario(run_test)
+run_fleet_scenario(run_test)

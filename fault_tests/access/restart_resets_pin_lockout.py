@@ -5,8 +5,12 @@
 
 import functools
 import operator
+import time
 
-from fault_tests.harness.rights_support import *
+from fault_tests.harness.fleet import run_fleet_scenario
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.scenario import check_condition
+from fault_tests.harness.waiting import RequestError
 
 
 def try_pin(node, pin):
@@ -28,10 +32,10 @@ def run_test(fleet):
             hub.start_process()
     duration, checked_count = time.monotonic() - start, functools.reduce(operator.iadd, statuses, []).count(403)
     allowed_count = 5 + int(duration // 30)
-    fleet.check_condition(
+    check_condition(
         checked_count <= allowed_count,
         f"{checked_count} wrong PINs were checked in {duration:.1f} s, expected at most {allowed_count}: {statuses}",
     )
 
 
-run_scenario(run_test)
+run_fleet_scenario(run_test)

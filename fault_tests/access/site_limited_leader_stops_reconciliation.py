@@ -3,7 +3,13 @@
 --control does not limit the hub.
 """
 
-from fault_tests.harness.rights_support import *
+import time
+
+from fault_tests.harness.fleet import run_fleet_scenario
+from fault_tests.harness.operations import build_stock
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.scenario import check_condition
+from fault_tests.harness.waiting import poll_until
 
 
 def format_time(age_seconds):
@@ -24,15 +30,13 @@ def run_test(fleet):
     for device in (first, second):
         device.write_operation(build_stock("count", "south", "rice", 90))
     fleet.connect(first, second)
-    poll_until(lambda: not hub.list_items("stock", needs_recount="true"), 75)
+    poll_until(lambda: not hub.list_items("/v1/stock", needs_recount="true"), 75)
     status = hub.get_json("/v1/status")
     print({field: status.get(field) for field in ("problems", "warnings", "notices")})
     print([line for line in (fleet.root / "hub.log").read_text().splitlines() if "WARN" in line][-2:])
     print(f"south: {hub.get_stock_row('south', 'rice')}")
     row = hub.get_stock_row("north", "rice")
-    fleet.check_condition(
-        row["quantity"] == 70 and not row.get("needs_recount"), f"north: {row}, expected 70 with no flag"
-    )
+    check_condition(row["quantity"] == 70 and not row.get("needs_recount"), f"north: {row}, expected 70 with no flag")
 
 
-run_scenario(run_test)
+run_fleet_scenario(run_test)

@@ -4,25 +4,22 @@ A tablet saves a write offline, its disk fills, and it reboots within reach of i
 the full disk without a reboot. The script needs root, for an ext4 file system on a loop device.
 """
 
-from fault_tests.harness.tablet_support import (
-    IS_CONTROL,
-    AppVolume,
-    Tablet,
-    build_movement,
-    enter_mount_namespace,
-    poll_until,
-    run_scenario,
-)
+import signal
+
+from fault_tests.harness.android import AppVolume, Tablet, run_app_scenario
+from fault_tests.harness.operations import build_stock
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.waiting import CONNECTION_ERRORS, poll_until
 
 
 def check_start(cluster):
     hub, tablet = cluster.start_hubs()[0], Tablet(cluster, "tablet")
     volume = AppVolume(tablet)
     tablet.join_database(hub)
-    hub.stop_process()
+    hub.stop_process(signal.SIGKILL)
     tablet.start_process(wait=False)
     tablet.wait_until_ready(needs_quorum=False)
-    entry_id = tablet.write_operation(build_movement("receive", 5))["id"]
+    entry_id = tablet.write_operation(build_stock("receive", "camp", "rice", 5))["id"]
     volume.fill_disk()
     tablet.stop_process()
     if not IS_CONTROL:
@@ -34,7 +31,7 @@ def check_start(cluster):
     for _ in range(3):  # The launcher restarts a node that exits.
         tablet.start_process(wait=False)
         poll_until(lambda: tablet.process.poll() is not None or hub.is_confirmed(entry_id), 40)
-        if hub.is_confirmed(entry_id) and poll_until(lambda: tablet.count_stock() == 5, 20):
+        if hub.is_confirmed(entry_id) and poll_until(lambda: tablet.sum_stock() == 5, 20, ignore=CONNECTION_ERRORS):
             return []
         failures += poll_until(lambda: tablet.list_events("failed"), 1) or []
     tablet.export_without_key()
@@ -43,5 +40,4 @@ def check_start(cluster):
     ]
 
 
-enter_mount_namespace()
-run_scenario(check_start)
+run_app_scenario(check_start)

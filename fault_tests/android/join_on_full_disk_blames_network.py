@@ -7,14 +7,9 @@ system on a loop device.
 import os
 import signal
 
-from fault_tests.harness.tablet_support import (
-    IS_CONTROL,
-    AppVolume,
-    Tablet,
-    enter_mount_namespace,
-    run_scenario,
-    wait_until,
-)
+from fault_tests.harness.android import AppVolume, Tablet, create_app_invitation, run_app_scenario
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.waiting import wait_until
 
 
 def check_failure_cause(cluster):
@@ -22,9 +17,9 @@ def check_failure_cause(cluster):
     volume = AppVolume(tablet)
     for _ in range(20):
         hub.write_operations(
-            [{"type": "kv.put", "key": os.urandom(12).hex(), "value": 1} for _ in range(10000)], is_confirmed=True
+            [{"type": "kv.put", "key": os.urandom(12).hex(), "value": 1} for _ in range(10000)], wait="confirmed"
         )
-    tablet.start_join(hub.create_invitation(tablet.name)["token"])
+    tablet.start_join(create_app_invitation(hub, tablet.name)["token"])
     wait_until(lambda: tablet.list_events("merging"), "the start of the download", interval=0.001)
     tablet.process.send_signal(signal.SIGSTOP)
     if not IS_CONTROL:
@@ -40,5 +35,4 @@ def check_failure_cause(cluster):
     ]
 
 
-enter_mount_namespace()
-run_scenario(check_failure_cause)
+run_app_scenario(check_failure_cause)

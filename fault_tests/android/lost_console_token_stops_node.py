@@ -4,13 +4,15 @@ The token of a console that requires a PIN becomes undecryptable. The node must 
 owner's token. With --control, the file does not exist, and the console has the owner's token.
 """
 
-from fault_tests.harness.tablet_support import IS_CONTROL, Launcher, poll_until, run_scenario
+from fault_tests.harness.android import Launcher, create_app_invitation, run_app_scenario
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.waiting import poll_until
 
 
 def check_start(cluster):
     hub, tablet = cluster.start_hubs()[0], Launcher(cluster, "tablet")
     tablet.start_process()
-    if failure := tablet.request_join(hub.create_invitation("tablet-1")["link"]):
+    if failure := tablet.request_join(create_app_invitation(hub, "tablet-1")["link"]):
         raise RuntimeError(failure)
     tablet.wait_until_ready()
     tablet.stop_process()
@@ -24,4 +26,4 @@ def check_start(cluster):
     return [] if response[0] == expected_status else [f"the console's token gets {response}"]
 
 
-run_scenario(check_start)
+run_app_scenario(check_start)

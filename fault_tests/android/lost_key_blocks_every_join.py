@@ -4,13 +4,16 @@ A join fails because the inviter is down. `joining/invitation` then becomes unde
 key. The crew joins with a new invitation. With --control, the file stays intact.
 """
 
-from fault_tests.harness.tablet_support import IS_CONTROL, Launcher, run_scenario
+import signal
+
+from fault_tests.harness.android import Launcher, create_app_invitation, run_app_scenario
+from fault_tests.harness.options import IS_CONTROL
 
 
 def check_replacement(cluster):
     hub, tablet = cluster.start_hubs()[0], Launcher(cluster, "tablet")
-    first_link = hub.create_invitation("tablet-1")["link"]
-    hub.stop_process()
+    first_link = create_app_invitation(hub, "tablet-1")["link"]
+    hub.stop_process(signal.SIGKILL)
     tablet.start_process()
     print("first join:", tablet.request_join(first_link))
     tablet.stop_process()
@@ -22,9 +25,9 @@ def check_replacement(cluster):
     hub.wait_until_ready()
     tablet.start_process()
     for name in ["tablet-2", "tablet-3"]:
-        if not (failure := tablet.request_join(hub.create_invitation(name)["link"])):
+        if not (failure := tablet.request_join(create_app_invitation(hub, name)["link"])):
             return []
     return [f"two new invitations failed, the last with: {failure}"]
 
 
-run_scenario(check_replacement)
+run_app_scenario(check_replacement)

@@ -9,14 +9,11 @@ import signal
 import sys
 import time
 
-from fault_tests.harness.tablet_support import (
-    IS_CONTROL,
-    Tablet,
-    allocate_port,
-    build_movement,
-    run_scenario,
-    wait_until,
-)
+from fault_tests.harness.android import Tablet, run_app_scenario
+from fault_tests.harness.node import allocate_port
+from fault_tests.harness.operations import build_stock
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.waiting import wait_until
 
 USES_BUNDLE = "--bundle" in sys.argv
 
@@ -45,9 +42,9 @@ def check_erasure(cluster):
         time.sleep(5)
         tablet.stop_process(signal.SIGTERM)
     tablet.start_process(is_online=False)
-    entry_id = tablet.write_operation(build_movement("receive", 5))["id"]
+    entry_id = tablet.write_operation(build_stock("receive", "camp", "rice", 5))["id"]
 
-    founder.remove_member(tablet.name)
+    founder.run_command("member", "remove", tablet.name)
     tablet.start_process(wait=False)
     wait_until(lambda: founder.is_confirmed(entry_id), "the upload of the tablet's write")
     if tablet.wait_for_erasure(60):
@@ -57,4 +54,4 @@ def check_erasure(cluster):
     ]
 
 
-run_scenario(check_erasure)
+run_app_scenario(check_erasure)

@@ -7,7 +7,10 @@ With --control, only the view is damaged.
 import os
 import signal
 
-from fault_tests.harness.tablet_support import IS_CONTROL, Tablet, build_movement, run_scenario, wait_until
+from fault_tests.harness.android import Tablet, run_app_scenario
+from fault_tests.harness.operations import build_stock
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.waiting import wait_until
 
 
 def check_erasure(cluster):
@@ -15,14 +18,14 @@ def check_erasure(cluster):
     for _ in range(20):
         hub.write_operations(
             [{"type": "kv.put", "key": f"key-{index % 100}", "value": os.urandom(12).hex()} for index in range(10000)],
-            is_confirmed=True,
+            wait="confirmed",
         )
     wait_until(lambda: hub.get_status()["snapshot_length"] >= 196608, "the hub's snapshot")
     tablet.join_database(hub)
     tablet.start_process(is_online=False)
     if not tablet.get_status()["snapshot_length"]:
         raise RuntimeError("the tablet replayed the history; expected a snapshot")
-    entry_id = tablet.write_operation(build_movement("receive", 5))["id"]
+    entry_id = tablet.write_operation(build_stock("receive", "camp", "rice", 5))["id"]
     tablet.stop_process(signal.SIGTERM)
     for name in ["view"] if IS_CONTROL else ["view", "snapshot"]:
         for path in (tablet.directory / "data" / name).rglob("*"):
@@ -30,7 +33,7 @@ def check_erasure(cluster):
                 with open(path, "r+b") as file:
                     os.pwrite(file.fileno(), b"xxxxxxxx", path.stat().st_size // 2)
 
-    hub.remove_member(tablet.name)
+    hub.run_command("member", "remove", tablet.name)
     tablet.start_process(wait=False)
     wait_until(lambda: hub.is_confirmed(entry_id), "the upload of the tablet's write")
     if tablet.wait_for_erasure(60):
@@ -40,4 +43,4 @@ def check_erasure(cluster):
     ]
 
 
-run_scenario(check_erasure)
+run_app_scenario(check_erasure)

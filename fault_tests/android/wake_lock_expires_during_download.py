@@ -7,14 +7,10 @@ The app holds its wake lock for 120 s after each `merging` event. With --control
 import os
 import time
 
-from fault_tests.harness.tablet_support import (
-    IS_CONTROL,
-    Tablet,
-    ThrottledLink,
-    build_movement,
-    run_scenario,
-    wait_until,
-)
+from fault_tests.harness.android import Tablet, run_app_scenario, throttle_tablet
+from fault_tests.harness.operations import build_stock
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.waiting import wait_until
 
 WAKE_LOCK_SECONDS, OBSERVATION_SECONDS, ENTRY_COUNT = 120, 160, 10000
 
@@ -25,17 +21,16 @@ def check_wake_lock(cluster):
     request_size = 100 if IS_CONTROL else ENTRY_COUNT
     for _ in range(ENTRY_COUNT // request_size):
         operations = [
-            build_movement("receive", 1, item=f"item-{index % 100}", note=os.urandom(40).hex())
+            build_stock("receive", "camp", f"item-{index % 100}", 1, note=os.urandom(40).hex())
             for index in range(request_size)
         ]
-        hub.write_operations(operations, is_confirmed=True)
-    link = ThrottledLink(hub, 2400)
-    link.route_tablet(tablet)
+        hub.write_operations(operations, wait="confirmed")
+    link = throttle_tablet(tablet, hub, 2400)
     tablet.start_process(wait=False)
     started_at = time.monotonic()
     wait_until(lambda: tablet.list_events("merging"), "the start of the merge")
 
-    while time.monotonic() < started_at + OBSERVATION_SECONDS and tablet.count_stock("confirmed") < ENTRY_COUNT:
+    while time.monotonic() < started_at + OBSERVATION_SECONDS and tablet.sum_stock("confirmed") < ENTRY_COUNT:
         byte_count = link.byte_count
         time.sleep(2)
         renewal_times = [event_time for name, _, event_time in tablet.events if name == "merging"]
@@ -49,4 +44,4 @@ def check_wake_lock(cluster):
     return []
 
 
-run_scenario(check_wake_lock)
+run_app_scenario(check_wake_lock)

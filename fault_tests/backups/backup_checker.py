@@ -11,23 +11,20 @@ import sys
 import threading
 import time
 
-from fault_tests.harness.runbooks_support import (
-    IS_CONTROL,
-    create_device,
-    create_hubs,
-    log_step,
-    run_scenario,
-    stop_nodes,
-    wait_until,
-    wait_until_synchronized,
-)
+from fault_tests.harness.aging import write_filler_entries
+from fault_tests.harness.api import wait_until_synchronized
+from fault_tests.harness.deployment import start_device, start_hubs, stop_nodes
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.scenario import log_step, run_scenario
+from fault_tests.harness.stock import change_stock
+from fault_tests.harness.waiting import wait_until
 
 NUMBERS = [int(argument) for argument in sys.argv[1:] if argument.isdigit()]
 SEED, DURATION_SECONDS = NUMBERS + [1, 25][len(NUMBERS) :]
 
 
 def read_order(node):
-    return node.list_items("/v1/history?view=confirmed")
+    return node.list_items("/v1/history?view=confirmed", limit=10000)
 
 
 def inject_fault(generator, hubs, devices, root):
@@ -40,13 +37,13 @@ def inject_fault(generator, hubs, devices, root):
         if all(node.get_status()["confirmer_state"] == "current" for node in hubs):
             hub.wipe_data().start_process()
     elif fault in ("truck", "courier"):
-        device.stop_process(signal.SIGKILL).start_offline().wait_until_readable()
-        device.write_many(1500, wait=False)
+        device.stop_process(signal.SIGKILL).start_offline().wait_until_ready(needs_quorum=False)
+        write_filler_entries(device, 1500, key_count=1000, wait=False)
         if fault == "courier":
             device.run_command("bundle", "export", root / "courier.kumo", check=False)
             for node in hub, hubs[0]:
                 node.run_command("bundle", "import", root / "courier.kumo", check=False)
-        device.stop_process().start_process(hubs)
+        device.stop_process().start_process(peers=hubs)
     else:
         roles = "writer" if fault == "demote" else "writer,confirmer"
         node = devices[0]
@@ -60,8 +57,8 @@ def inject_fault(generator, hubs, devices, root):
 
 def check_backups(root):
     generator = random.Random(SEED)
-    hubs = create_hubs(root, 3)
-    devices = [create_device(root, f"tablet-{index}", hubs) for index in range(3)]
+    hubs = start_hubs(root, 3)
+    devices = [start_device(root, f"tablet-{index}", hubs) for index in range(3)]
     (root / "series").mkdir()
     stop_event, full_paths, entry_ids = threading.Event(), [], []
 
@@ -69,13 +66,13 @@ def check_backups(root):
         while not stop_event.wait(0.01):
             with contextlib.suppress(Exception):
                 node = random.choice([hubs[0], *devices])
-                entry_ids.append(node.change_stock("stock.receive", 1, wait=False)["id"])
+                entry_ids.append(change_stock(node, "stock.receive", 1, wait=False)["id"])
 
     def export_backups():
         while not stop_event.wait(0.2):
             is_full = random.random() < 0.1
             path = root / (f"full-{len(full_paths)}.kumo" if is_full else "series")
-            exit_code, _ = random.choice(hubs).run_command("bundle", "export", path, check=False)
+            exit_code, _ = random.choice(hubs).capture_command("bundle", "export", path, check=False)
             if is_full and exit_code == 0:
                 full_paths.append(path)
 
@@ -100,8 +97,8 @@ def check_backups(root):
         hub = generator.choice(hubs).reboot_machine()
         shutil.rmtree(hub.directory / "data")
         shutil.rmtree(hub.state_directory, ignore_errors=True)
-        hub.start_process([])
-        exit_code, output = hub.run_command("bundle", "import", path, check=False)
+        hub.start_process(peers=[])
+        exit_code, output = hub.capture_command("bundle", "import", path, check=False)
         if exit_code:
             violations.append(f"{path.name}: {output}")
         else:

@@ -4,24 +4,33 @@
 copies of their disks. --behind: the device lacks the last checkpoints.
 """
 
+import signal
 import sys
+import time
 
-from fault_tests.harness.restore_support import *
+from fault_tests.harness.aging import write_filler_entries
+from fault_tests.harness.api import wait_until_synchronized
+from fault_tests.harness.deployment import start_device, start_hubs
+from fault_tests.harness.options import OLD_BINARIES
+from fault_tests.harness.scenario import log_step, run_scenario
+from fault_tests.harness.stock import change_stock
+from fault_tests.harness.upgrades import upgrade_hubs
+from fault_tests.harness.waiting import poll_until
 
 
 def run_test(root):
-    binary = os.environ["KUMO_BINARY_2DEE6307"] if "--old" in sys.argv else None
-    hubs, path = create_hubs(root, 2, binary), root / "device.kumo"
-    device = create_device(root, "tablet", hubs, binary=binary)
-    device.change_stock("stock.receive", 100)
-    device.stop_process().start_offline().wait_until_readable()
-    device.write_many(5000, wait=False, value_bytes=200)
+    binary = OLD_BINARIES["0.3.0"] if "--old" in sys.argv else None
+    hubs, path = start_hubs(root, 2, binary), root / "device.kumo"
+    device = start_device(root, "tablet", hubs, binary=binary)
+    change_stock(device, "stock.receive", 100)
+    device.stop_process().start_offline().wait_until_ready(needs_quorum=False)
+    write_filler_entries(device, 5000, value_bytes=200, key_count=1000, wait=False)
     options = ["--from-checkpoint", device.get_status()["checkpoint_count"]] * ("--entries" in sys.argv)
     device.run_command("bundle", "export", path, *options)
     device.stop_process()
     upgrade_hubs(hubs)
     if "--behind" in sys.argv:
-        hubs[0].put_value("later", wait=True)
+        hubs[0].put_value("later", wait="confirmed", timeout_ms=40000)
     wait_until_synchronized(hubs)
     for hub in hubs:
         hub.stop_process(signal.SIGKILL)
@@ -32,13 +41,13 @@ def run_test(root):
         hub.reboot_machine().start_process()
     content = path.read_bytes()
     path.write_bytes(content[: len(content) // 2])
-    log_step(hubs[0].run_command("bundle", "import", path, check=False))
+    log_step(hubs[0].capture_command("bundle", "import", path, check=False))
     if "--crash" in sys.argv:
         hubs[0].stop_process(signal.SIGKILL).start_process()
     path.write_bytes(content)
-    log_step(hubs[0].run_command("bundle", "import", path, check=False))
+    log_step(hubs[0].capture_command("bundle", "import", path, check=False))
     time.sleep(6)
-    outputs = [hub.run_command("confirmer", "trust-disk", "--accept-data-loss", check=False)[1] for hub in hubs]
+    outputs = [hub.capture_command("confirmer", "trust-disk", "--accept-data-loss", check=False)[1] for hub in hubs]
     if not poll_until(lambda: hubs[0].get_status()["confirmed_length"] > 5000, 10):
         return [f"the hubs confirm nothing: {outputs}"]
 

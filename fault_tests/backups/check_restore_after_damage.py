@@ -4,16 +4,29 @@ The copy precedes the repair and an issue of the whole share. --reboot precedes 
 the inodes, and --state also restores XDG_STATE_HOME. With --control, the disk has no damage.
 """
 
+import shutil
 import sys
+import time
 from pathlib import Path
 
-from fault_tests.harness.operators_support import *
+from fault_tests.harness.aging import add_checkpoints, put_rows
+from fault_tests.harness.damage import find_checkpoint_offset, synchronize_directory
+from fault_tests.harness.deployment import (
+    disconnect_device,
+    start_proxied_hubs,
+    start_site_device,
+    wait_for_automatic_writes,
+)
+from fault_tests.harness.escrow import grant_share, issue_guaranteed
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.scenario import run_scenario
+from fault_tests.harness.volume import flip_bit
 
 
 def check_restore(root):
-    hub, *_ = hubs = start_hubs(root, 3)
+    hub, *_ = hubs = start_proxied_hubs(root, 3)
     device = start_site_device(root, "tablet", hub)
-    write_confirmed(hub, {"type": "site.set", "site": "north", "escrow_owner": hub.name})
+    hub.confirm_operations({"type": "site.set", "site": "north", "escrow_owner": hub.name})
     issue = grant_share(hub, device)
     wait_for_automatic_writes(*hubs, device)
     history_path = max((device.data_directory / "history").glob("*.active"))
@@ -23,7 +36,7 @@ def check_restore(root):
     for batch_index in range(100):
         if not any(path.exists() for path in wal_paths):
             break
-        device.put_rows(f"other/{batch_index}", 500, 1000)
+        put_rows(device, f"other/{batch_index}", 500, value_bytes=1000)
     disconnect_device(device)
     device.stop_process()
     if not IS_CONTROL:
@@ -50,7 +63,7 @@ def check_restore(root):
     device.set_connected(True)
     device.start_process().wait_until_ready()
     time.sleep(8)
-    code, body = device.write_operations([issue])
+    code, body = device.send_operations([issue])
     print(code, body)
     return [f"{first_receipt} and {body} spend one share"] if code == 200 and body["items"][0]["guaranteed"] else []
 

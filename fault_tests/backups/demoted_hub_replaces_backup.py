@@ -5,36 +5,33 @@
 
 import time
 
-from fault_tests.harness.runbooks_support import (
-    IS_CONTROL,
-    create_hubs,
-    log_step,
-    replace_machine,
-    run_scenario,
-    stop_nodes,
-    wait_until_synchronized,
-)
+from fault_tests.harness.aging import write_filler_entries
+from fault_tests.harness.api import wait_until_synchronized
+from fault_tests.harness.deployment import start_hubs, stop_nodes
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.recovery import replace_machine
+from fault_tests.harness.scenario import log_step, run_scenario
 
 
 def check_backup(root):
-    hubs = create_hubs(root, 3)
+    hubs = start_hubs(root, 3)
     exporter, path = hubs[2], root / "backup.kumo"
     exporter.run_command("bundle", "export", path)
     if not IS_CONTROL:
         hubs[0].add_member(exporter, "writer", arguments=["--demote"])
     for _ in range(6):
-        hubs[0].write_many(150_000, value_bytes=40)
+        write_filler_entries(hubs[0], 150_000, value_bytes=40, key_count=1000)
         wait_until_synchronized(hubs)
         # A restart flushes the view, which pruning otherwise waits for.
         exporter.stop_process().start_process().wait_until_ready()
         time.sleep(2)
         previous_size = path.stat().st_size
-        log_step(exporter.run_command("bundle", "export", path, check=False))
+        log_step(exporter.capture_command("bundle", "export", path, check=False))
         if path.stat().st_size < previous_size:
             break
 
     stop_nodes(hubs)
-    exit_code, output = replace_machine(hubs[0]).run_command("bundle", "import", path, check=False)
+    exit_code, output = replace_machine(hubs[0]).capture_command("bundle", "import", path, check=False)
     return [f"the only backup cannot be restored: {output}"] if exit_code else []
 
 

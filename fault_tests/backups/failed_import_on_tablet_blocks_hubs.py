@@ -9,31 +9,33 @@ import signal
 import sys
 import time
 
-from fault_tests.harness.core_support import IS_CONTROL, poll_until, run_scenario
+from fault_tests.harness.mesh import run_mesh_scenario
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.waiting import poll_until
 
 
 def check_confirmation(cluster):
     hubs, tablet = [cluster.create_node(f"hub-{index}") for index in range(3)], cluster.create_node("tablet")
     hub_roles = ("writer", "confirmer", "admin")
     cluster.start_database(hubs[0], {hubs[1]: hub_roles, hubs[2]: hub_roles, tablet: ("writer",)}, "--planned-hubs=3")
-    tablet.stop_process(signal.SIGTERM)
+    tablet.stop_process()
     tablet.start_process(peers=[hubs[2]])
-    tablet.put_value("first", 30000)
+    tablet.send_value("first", wait="confirmed", timeout_ms=30000)
     if not IS_CONTROL:
         bundle = tablet.send_request("GET", "/v1/bundle")[1]
         print(f"the truncated bundle gets {tablet.send_request('POST', '/v1/bundle', bundle[:-20])}")
-    tablet.put_value("second", 30000)
+    tablet.send_value("second", wait="confirmed", timeout_ms=30000)
     cluster.wait_until_synchronized(tablet, hubs)
     for hub in hubs:
-        hub.stop_process()
+        hub.stop_process(signal.SIGKILL)
         if "--restart" not in sys.argv:
             shutil.rmtree(hub.runtime_directory)
     shutil.rmtree(hubs[2].directory / "data")
     for hub in reversed(hubs):
         hub.start_process(peers=hubs)
         time.sleep(4)
-    receipt = tablet.put_value("third")
-    is_confirmed = poll_until(lambda: tablet.get_receipt(receipt["id"])["status"] == "confirmed", 60, 0.5)
+    receipt = tablet.send_value("third")[1]
+    is_confirmed = poll_until(lambda: tablet.find_receipt(receipt["id"]).get("status") == "confirmed", 60, 0.5)
     for node in cluster.nodes:
         print(node.describe_status())
     if is_confirmed:
@@ -44,4 +46,4 @@ def check_confirmation(cluster):
     return ["no confirmation within 60 s, although all hubs are linked and two of three are intact"]
 
 
-run_scenario(check_confirmation)
+run_mesh_scenario(check_confirmation)

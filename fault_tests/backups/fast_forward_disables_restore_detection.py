@@ -5,12 +5,20 @@ whole share, runs for 35 s more, and is shut down cleanly. The copy is put back 
 With --control, the device receives one more checkpoint before it goes offline.
 """
 
-from fault_tests.harness.disks_support import *
+import time
+
+from fault_tests.harness.aging import write_until_snapshot
+from fault_tests.harness.damage import copy_running_directory, synchronize_directory
+from fault_tests.harness.deployment import disconnect_device, start_proxied_device, start_proxied_hubs
+from fault_tests.harness.escrow import check_issue_after_restore, grant_share, issue_guaranteed
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.scenario import run_scenario
+from fault_tests.harness.waiting import wait_until
 
 
 def check_restore(root):
-    (hub,) = start_hubs(root)
-    device = start_device(root, "tablet", [hub], site="north")
+    (hub,) = start_proxied_hubs(root)
+    device = start_proxied_device(root, "tablet", [hub], site="north")
     issue = grant_share(hub, device)
     disconnect_device(device)
     length = write_until_snapshot(hub, interval_count=6, row_count=100000, value_bytes=100)
@@ -19,7 +27,7 @@ def check_restore(root):
     wait_until(lambda: "fast-forwarded to a snapshot" in device.log_path.read_text(), "the fast-forward")
     if IS_CONTROL:
         device.wait_for_confirmed_length(
-            write_confirmed(hub, {"type": "kv.put", "key": "next", "value": 1})[0]["position"] + 1
+            hub.confirm_operations({"type": "kv.put", "key": "next", "value": 1})[0]["position"] + 1
         )
     time.sleep(2)
     disconnect_device(device)

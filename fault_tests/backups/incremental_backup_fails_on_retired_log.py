@@ -5,7 +5,21 @@ Trigger: one early increment of the backup has an entry that was unconfirmed at 
 --control exports no increment while an entry is unconfirmed.
 """
 
-from fault_tests.harness.restore_support import *
+import contextlib
+import json
+import os
+import subprocess
+import time
+from pathlib import Path
+
+from fault_tests.harness.aging import wait_for_snapshot, write_filler_entries
+from fault_tests.harness.api import wait_until_synchronized
+from fault_tests.harness.deployment import start_device
+from fault_tests.harness.node import Node
+from fault_tests.harness.options import BINARY, IS_CONTROL
+from fault_tests.harness.recovery import trust_disks
+from fault_tests.harness.scenario import kill_at_exit, log_step, run_scenario
+from fault_tests.harness.waiting import poll_until, wait_until
 
 PROCESS_START_COUNT = 80_000
 BATCH_MESSAGE_PREFIX = b"\x01\x08"
@@ -57,7 +71,7 @@ def age_database(root, backup_directory):
     ]
     with open(root / "bench.log", "w") as log:
         benchmark = subprocess.Popen([BINARY, *map(str, arguments)], stdout=log, stderr=log, env=environment)
-    CHILD_PROCESSES.append(benchmark)
+    kill_at_exit(benchmark)
 
     def run_on_hub(*arguments):
         command = [BINARY, *map(str, arguments), "--json", "--data-dir", cluster_directory / "nodes/hub-00"]
@@ -102,22 +116,22 @@ def adopt_node(root, nodes_directory, name):
 def run_test(root):
     backup_directory = root / "backup"
     backup_directory.mkdir()
-    hub = adopt_node(root, age_database(root, backup_directory), "hub-00").start_process([])
+    hub = adopt_node(root, age_database(root, backup_directory), "hub-00").start_process(peers=[])
     trust_disks([hub])
-    confirmed_length = hub.write_many(66_000)["confirmed_length"]
+    confirmed_length = write_filler_entries(hub, 66_000, key_count=1000)["confirmed_length"]
     wait_for_snapshot([hub], confirmed_length - 66_000)
-    device = create_device(root, "tablet", [hub])
+    device = start_device(root, "tablet", [hub])
     wait_until_synchronized([hub, device])
     hub.run_command("bundle", "export", backup_directory)
     log_step(f"the backup has {len(list(backup_directory.glob('*.kumo')))} files")
 
-    hub.wipe_data().reboot_machine().start_process([device]).wait_until_readable()
+    hub.wipe_data().reboot_machine().start_process(peers=[device]).wait_until_ready(needs_quorum=False)
     list_gaps = lambda: [problem for problem in hub.get_status()["problems"] if "missing or damaged" in problem]
     log_step("before the import:", wait_until(list_gaps, "a history gap on the wiped hub"))
-    log_step("import:", hub.run_command("bundle", "import", backup_directory, check=False))
+    log_step("import:", hub.capture_command("bundle", "import", backup_directory, check=False))
     if poll_until(lambda: not list_gaps(), 5):
         return []
-    log_step("trust-disk:", hub.run_command("confirmer", "trust-disk", "--accept-data-loss", check=False))
+    log_step("trust-disk:", hub.capture_command("confirmer", "trust-disk", "--accept-data-loss", check=False))
     return [f"the backup has all {confirmed_length} entries, but its import restores no history: {list_gaps()}"]
 
 

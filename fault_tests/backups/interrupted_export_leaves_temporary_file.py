@@ -4,17 +4,20 @@
 """
 
 import signal
-import types
 
-from fault_tests.harness.runbooks_support import IS_CONTROL, ThrottledProxy, create_hubs, run_scenario, wait_until
+from fault_tests.harness.aging import write_filler_entries
+from fault_tests.harness.deployment import start_hubs
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.proxy import Proxy
+from fault_tests.harness.scenario import run_scenario
+from fault_tests.harness.waiting import wait_until
 
 
 def check_directory(root):
-    (hub,), series = create_hubs(root, 1), root / "series"
+    (hub,), series = start_hubs(root, 1), root / "series"
     series.mkdir()
-    hub.write_many(5000, value_bytes=400)
-    api = types.SimpleNamespace(site=hub.site, address=f"127.0.0.1:{hub.api_port}")
-    proxy = ThrottledProxy(api, bytes_per_second=1_000_000)
+    write_filler_entries(hub, 5000, value_bytes=400, key_count=1000)
+    proxy = Proxy(hub.api_port, bytes_per_second=1_000_000)
 
     def list_temporary_files():
         return {path.name: path.stat().st_size for path in series.glob(".tmp*")}

@@ -4,19 +4,28 @@ Three hubs are restored from copies without a reboot. The operator runs `trust-d
 status asks for it, a few seconds apart. With --each, the command runs on every hub. With --control, the hubs reboot.
 """
 
-from fault_tests.harness.operators_support import *
+import sys
+import time
+
+from fault_tests.harness.aging import put_rows
+from fault_tests.harness.deployment import start_proxied_hubs, wait_for_automatic_writes
+from fault_tests.harness.operations import build_movement
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.recovery import back_up_hub
+from fault_tests.harness.scenario import run_scenario
+from fault_tests.harness.waiting import poll_until
 
 
 def check_restore(root):
-    hubs = start_hubs(root, 3)
+    hubs = start_proxied_hubs(root, 3)
     for hub in hubs:
         back_up_hub(hub, root / f"{hub.name}-backup")
-    hubs[0].put_rows("lost", 1000)
+    put_rows(hubs[0], "lost", 1000)
     wait_for_automatic_writes(*hubs)
     for hub in hubs:
         hub.reboot_machine() if IS_CONTROL else hub.stop_process()
     for hub in hubs:
-        replace_directory(hub, root / f"{hub.name}-backup")
+        hub.restore_backup(root / f"{hub.name}-backup")
         hub.start_process()
     time.sleep(8)
     for hub in hubs:
@@ -24,7 +33,7 @@ def check_restore(root):
         if "trust-disk" in status or "--each" in sys.argv:
             print(hub.run_command("confirmer", "trust-disk", "--accept-data-loss", check=False))
         time.sleep(5)
-    write_confirmed(hubs[0], build_movement("receive", 10))
+    hubs[0].confirm_operations(build_movement("receive", 10))
     is_readable = lambda hub: hub.send_request("GET", "/v1/stock")[0] == 200
     if poll_until(lambda: all(map(is_readable, hubs)), 75):
         return []

@@ -6,8 +6,16 @@ was seen confirmed keeps its position, and that the incremental backup restores 
 """
 
 import argparse
+import random
+import shutil
+import signal
+import time
 
-from fault_tests.harness.operators_support import *
+from fault_tests.harness.deployment import start_proxied_device, start_proxied_hubs, wait_for_automatic_writes
+from fault_tests.harness.operations import build_movement
+from fault_tests.harness.recovery import resume_hubs
+from fault_tests.harness.scenario import run_scenario
+from fault_tests.harness.workload import compare_views, read_view
 
 parser = argparse.ArgumentParser()
 parser.add_argument("--seed", type=int, default=1)
@@ -17,17 +25,17 @@ RANDOM, ITEMS = random.Random(OPTIONS.seed), ["insulin", "vaccine"]
 
 
 def check_history(root):
-    hubs = start_hubs(root, 3)
-    tablets = [start_device(root, f"tablet-{index}", hubs, site="north") for index in range(3)]
+    hubs = start_proxied_hubs(root, 3)
+    tablets = [start_proxied_device(root, f"tablet-{index}", hubs, site="north") for index in range(3)]
     for tablet in tablets:
-        write_confirmed(hubs[0], {"type": "member.set_sites", "member": tablet.name, "sites": ["north"]})
+        hubs[0].confirm_operations({"type": "member.set_sites", "member": tablet.name, "sites": ["north"]})
     shelves, confirmed, pending, violations = dict.fromkeys(ITEMS, 90), {}, {}, []
-    write_confirmed(hubs[0], *(build_movement("receive", 90, item=item) for item in ITEMS))
+    hubs[0].confirm_operations(*(build_movement("receive", 90, item=item) for item in ITEMS))
     backups, shown_items, restored, offline, issue_count = {}, {}, set(), set(), 0
     (backup_directory := root / "increments").mkdir()
 
     def write_operation(node, operation):
-        code, body = node.write_operations([operation], "timeout_ms=300")
+        code, body = node.send_operations([operation], timeout_ms=300)
         if code == 200:
             pending[body["items"][0]["id"]] = node
         print(f"{time.monotonic():.1f}", node.name, operation, code, body.get("error", {}).get("message", "")[50:150])
@@ -43,7 +51,7 @@ def check_history(root):
             backups.setdefault(node, []).append(root / f"backup-{time.monotonic_ns()}")
             shutil.copytree(node.stop_process().directory, backups[node][-1])
         elif kind == "restore" and node in backups:
-            replace_directory(node.stop_process(signal.SIGKILL), RANDOM.choice(backups[node]))
+            node.stop_process(signal.SIGKILL).restore_backup(RANDOM.choice(backups[node]))
             restored.add(node)
         elif kind == "wipe":
             shutil.rmtree(node.stop_process(signal.SIGKILL).data_directory)
@@ -107,9 +115,9 @@ def check_history(root):
     violations += compare_views(expected, read_view(hubs[2].wait_until_ready(needs_quorum=False)))
     resume_hubs(hubs)
     for tablet in tablets:
-        write_confirmed(tablet.start_process().wait_until_ready(), {"type": "kv.put", "key": "end", "value": 1})
+        tablet.start_process().wait_until_ready().confirm_operations({"type": "kv.put", "key": "end", "value": 1})
     for entry_id, result in confirmed.items():
-        if ((receipt := get_receipt(hubs[1], entry_id)).get("position"), receipt.get("outcome")) != result:
+        if ((receipt := hubs[1].find_receipt(entry_id)).get("position"), receipt.get("outcome")) != result:
             violations.append(f"{entry_id} was confirmed as {result}, and is {receipt}")
     print(f"{issue_count=} confirmed_count={len(confirmed)} {shelves=}", expected["stock"])
     return violations + [node.describe_status() for node in hubs + tablets if node.get_status()["problems"]]

@@ -4,8 +4,18 @@ Usage: python3 -m fault_tests.backups.random_full_disk_import --seed 1. After ea
 """
 
 import argparse
+import random
+import shutil
+import signal
+import time
 
-from fault_tests.harness.operators_support import *
+from fault_tests.harness.aging import put_rows
+from fault_tests.harness.deployment import start_proxied_device, start_proxied_hubs
+from fault_tests.harness.operations import build_movement
+from fault_tests.harness.recovery import resume_hubs
+from fault_tests.harness.scenario import run_scenario
+from fault_tests.harness.volume import Volume
+from fault_tests.harness.waiting import wait_until
 
 parser = argparse.ArgumentParser()
 parser.add_argument("--seed", type=int, default=1)
@@ -20,11 +30,11 @@ def read_hashes(hub):
 
 def check_import(root):
     volume, stick = Volume(root / "volume", 600), Volume(root / "stick", 100)
-    (hub,) = start_hubs(root, create_volume=lambda _: volume)
-    tablet, backup_path, violations = start_device(root, "tablet", [hub]), stick.path / "backup", []
+    (hub,) = start_proxied_hubs(root, create_volume=lambda _: volume)
+    tablet, backup_path, violations = start_proxied_device(root, "tablet", [hub]), stick.path / "backup", []
     backup_path.mkdir()
     for index in range(4):
-        tablet.put_rows(f"rows-{index}", 30000, 100)
+        put_rows(tablet, f"rows-{index}", 30000, value_bytes=100)
         RANDOM.choice([volume, stick]).fill_volume(RANDOM.choice([0, 100000, 2000000]))
         print(hub.run_command("bundle", "export", str(backup_path), check=False).stderr)
         volume.remove_filler(), stick.remove_filler()
@@ -52,7 +62,7 @@ def check_import(root):
     wait_until(lambda: hub.run_command("bundle", "import", str(backup_path), check=False).returncode == 0, "the import")
     digest = read_hashes(hub.wait_until_ready(needs_quorum=False))
     resume_hubs([hub])
-    write_confirmed(tablet.start_process().wait_until_ready(), build_movement("receive", 1))
+    tablet.start_process().wait_until_ready().confirm_operations(build_movement("receive", 1))
     print(hub.describe_status())
     return violations + ([] if digest == expected else [f"expected {expected}, got {digest}"])
 

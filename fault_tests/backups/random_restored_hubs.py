@@ -5,8 +5,29 @@ outcome and no row. The seed selects the hub count, the release of the backup, a
 """
 
 import argparse
+import json
+import os
+import random
+import shutil
+import signal
+import subprocess
+import time
+from pathlib import Path
 
-from fault_tests.harness.operators_support import *
+from fault_tests.harness.aging import add_checkpoints, put_rows
+from fault_tests.harness.deployment import (
+    disconnect_device,
+    start_proxied_device,
+    start_proxied_hubs,
+    wait_for_automatic_writes,
+)
+from fault_tests.harness.node import Node
+from fault_tests.harness.options import BINARY
+from fault_tests.harness.recovery import resume_hubs
+from fault_tests.harness.scenario import run_scenario
+from fault_tests.harness.upgrades import raise_to_rules_6
+from fault_tests.harness.volume import Volume
+from fault_tests.harness.workload import Workload, compare_views, list_unflagged_changes, read_view
 
 parser = argparse.ArgumentParser()
 parser.add_argument("--seed", type=int, default=1)
@@ -46,12 +67,12 @@ def run_with_faults(node, arguments, is_node_running):
 def check_merge(root):
     hub_count, workload = RANDOM.choice([1, 2, 3]), Workload(RANDOM)
     create_volume = lambda name: Volume(root / f"{name}-volume", 400) if OPTIONS.fault == "full" else None
-    use_binary(os.environ[OPTIONS.release] if OPTIONS.release else BINARY)
-    hubs = start_hubs(root, hub_count, create_volume)
+    Node.default_binary = os.environ[OPTIONS.release] if OPTIONS.release else BINARY
+    hubs = start_proxied_hubs(root, hub_count, create_volume)
     hub, names = hubs[0], ["north", "south"]
-    tablets = [start_device(root, name, hubs, create_volume(name)) for name in names]
+    tablets = [start_proxied_device(root, name, hubs, create_volume(name)) for name in names]
     for tablet in tablets:
-        workload.write_random(tablet, [tablet.site], 20, "wait=confirmed")
+        workload.write_random(tablet, [tablet.site], 20, "confirmed")
     wait_for_automatic_writes(*hubs, *tablets)
     for node in hubs + tablets:
         node.stop_process().binary = BINARY
@@ -62,26 +83,26 @@ def check_merge(root):
     for node in hubs + tablets:
         node.wait_until_ready()
     if OPTIONS.release and OPTIONS.raised in ("abandoned", "both"):
-        raise_rules(hub)
+        raise_to_rules_6(hub)
     if OPTIONS.protected:
-        workload.write_operation(hub, {"type": "item.set", "item": "insulin", "protected": True}, "wait=confirmed")
+        workload.write_operation(hub, {"type": "item.set", "item": "insulin", "protected": True}, "confirmed")
     for _ in range(4):
         for node in [*tablets, hub]:
-            workload.write_random(node, [node.site], 20, RANDOM.choice(["", "wait=confirmed"]))
+            workload.write_random(node, [node.site], 20, RANDOM.choice([None, "confirmed"]))
     if OPTIONS.fault != "none":
-        tablets[0].put_rows("filler", 30000, 100)
+        put_rows(tablets[0], "filler", 30000, value_bytes=100)
     wait_for_automatic_writes(*hubs, *tablets)
     for tablet in tablets:
         disconnect_device(tablet)
     workload.write_random(tablets[0], ["north"], 30)
-    expected, history = read_view(tablets[0]), tablets[0].list_items("/v1/history?from=0")
+    expected, history = read_view(tablets[0]), tablets[0].list_items("/v1/history?from=0", limit=10000)
     for node in hubs:
-        replace_directory(node.stop_process(), root / f"{node.name}-backup")
+        node.stop_process().restore_backup(root / f"{node.name}-backup")
     for node in hubs:
         node.start_process()
     resume_hubs(hubs)
     if OPTIONS.release and OPTIONS.raised in ("chosen", "both"):
-        raise_rules(hub)
+        raise_to_rules_6(hub)
     add_checkpoints(hub, checkpoint_count := RANDOM.choice([1, 10, 300]))
     print(f"{hub_count=} {checkpoint_count=} write_count={len(workload.receipts)}")
     if RANDOM.random() < 0.5:
@@ -100,7 +121,7 @@ def check_merge(root):
         tablet.set_connected(True)
         tablet.start_process().wait_until_ready()
     for node in hubs + tablets:
-        write_confirmed(node, {"type": "kv.put", "key": "end", "value": 1})
+        node.confirm_operations({"type": "kv.put", "key": "end", "value": 1})
     wait_for_automatic_writes(*hubs, *tablets)
     time.sleep(8)
     wait_for_automatic_writes(*hubs, *tablets)
@@ -108,7 +129,9 @@ def check_merge(root):
         print(node.describe_status(), node.get_status()["rules_version"])
     if log_directory := os.environ.get("KUMO_LOG_DIRECTORY"):
         os.makedirs(log_directory, exist_ok=True)
-        Path(log_directory, "histories.json").write_text(json.dumps([history, hub.list_items("/v1/history?from=0")]))
+        Path(log_directory, "histories.json").write_text(
+            json.dumps([history, hub.list_items("/v1/history?from=0", limit=10000)])
+        )
     violations = workload.check_outcomes(hub)[:6] + list_unflagged_changes(expected, read_view(hub))
     for node in hubs[1:] + tablets:
         violations += compare_views(read_view(hub), read_view(node))

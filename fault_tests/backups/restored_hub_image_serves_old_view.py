@@ -4,15 +4,20 @@ One hub of three serves a confirmed issue. It is restored from an earlier disk i
 hub. With --control, it reboots on its own disk. It needs root, for a loop device.
 """
 
-from fault_tests.harness.storage_support import *
+from fault_tests.harness.deployment import start_proxied_hubs
+from fault_tests.harness.operations import build_movement
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.scenario import run_scenario
+from fault_tests.harness.volume import Volume, copy_image
+from fault_tests.harness.waiting import poll_until
 
 
 def check_restore(root):
-    hubs = start_hubs(root, 3, lambda name: Volume(root / "volume", 256, "ext4") if name == "hub-2" else None)
+    hubs = start_proxied_hubs(root, 3, lambda name: Volume(root / "volume", 256, "ext4") if name == "hub-2" else None)
     hub, image_path = hubs[2], root / "backup.img"
-    write_confirmed(hub, build_movement("receive", 100))
+    hub.confirm_operations(build_movement("receive", 100))
     copy_image(hub.stop_process().volume, hub.volume.image_path, image_path)
-    write_confirmed(hub.start_process().wait_until_ready(), build_movement("issue", 30))
+    hub.start_process().wait_until_ready().confirm_operations(build_movement("issue", 30))
     served_length = hub.get_status()["confirmed_length"]
     hub.reboot_machine().set_connected(False)
     if not IS_CONTROL:

@@ -4,9 +4,15 @@ The hubs' copies hold a device's unconfirmed receipt. Its log retires, and the d
 copies are made after its confirmation. With --restart, the hubs are killed and started before the import.
 """
 
+import shutil
+import signal
 import sys
 
-from fault_tests.harness.fleet_support import *
+from fault_tests.harness.aging import prune_history, retire_logs, shorten_generations
+from fault_tests.harness.mesh import run_mesh_scenario
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.recovery import export_bundle
+from fault_tests.harness.waiting import poll_until, wait_until
 
 
 def resume_confirmation(hubs):
@@ -22,26 +28,26 @@ def check_restore(cluster):
     cluster.start_database(hub, {hubs[1]: ("writer", "confirmer"), other: ("writer",), tablet: ("writer",)})
     shorten_generations(hub)
     operation = {"type": "stock.receive", "site": "north", "item": "rice", "quantity": 10}
-    other.write_operation(operation, "?wait=confirmed")
+    other.write_operation(operation, wait="confirmed")
     cluster.wait_until_synchronized(hub, cluster.nodes)
     if not IS_CONTROL:
-        hubs[1].stop_process(signal.SIGTERM)
-    entry_id = other.write_operation(operation, "?wait=confirmed" if IS_CONTROL else "")["id"]
-    wait_until(lambda: hub.get_receipt(entry_id)["status"], "the entry on the hub")
+        hubs[1].stop_process()
+    entry_id = other.write_operation(operation, wait="confirmed" if IS_CONTROL else None)["id"]
+    wait_until(lambda: hub.find_receipt(entry_id).get("status"), "the entry on the hub")
     for node in hubs:
-        node.stop_process(signal.SIGTERM)
+        node.stop_process()
         shutil.copytree(node.directory / "data", cluster.root / f"{node}-copy")
     for node in hubs:
         node.start_process()
     resume_confirmation(hubs)
-    wait_until_confirmed(hub, entry_id)
+    hub.wait_until_confirmed(entry_id)
     retire_logs(cluster, other)
     prune_history(cluster, hub, [other, tablet], hub.get_status()["confirmed_length"])
     retire_logs(cluster, other)
     prune_history(cluster, hub, [other, tablet], hub.get_status()["confirmed_length"])
     backup_path, length = export_bundle(hub), hub.get_status()["confirmed_length"]
     for node in hubs:
-        node.stop_process()
+        node.stop_process(signal.SIGKILL)
         shutil.rmtree(node.directory / "data")
         shutil.copytree(cluster.root / f"{node}-copy", node.directory / "data")
     for node in hubs:
@@ -50,25 +56,25 @@ def check_restore(cluster):
         return [f"a hub is behind {length}: {node.describe_status()}" for node in hubs]
     print(hub.describe_status())
     resume_confirmation(hubs)
-    tablet.write_operation(operation, "?wait=confirmed")
+    tablet.write_operation(operation, wait="confirmed")
     if "--restart" in sys.argv:
         for node in hubs:
-            node.stop_process()
+            node.stop_process(signal.SIGKILL)
             node.start_process()
         resume_confirmation(hubs)
     print(hub.run_command("bundle", "import", backup_path, check=False))
-    other.write_operation(operation, "?wait=confirmed")
+    other.write_operation(operation, wait="confirmed")
     cluster.wait_until_synchronized(other, cluster.nodes)
     # The hubs recompute the skipped outcomes after 60 s. Until then, an old receipt answers `catching_up`.
-    is_recovered = lambda node: not node.get_status()["problems"] and "status" in node.get_receipt(entry_id)
+    is_recovered = lambda node: not node.get_status()["problems"] and "status" in node.find_receipt(entry_id)
     poll_until(lambda: all(map(is_recovered, hubs)), 150, 1)
     violations = [node.describe_status() for node in hubs if node.get_status()["problems"]]
     for node in cluster.nodes:
-        if (row := get_stock_row(node, "north", "rice"))["quantity"] != 40:
+        if (row := node.get_stock_row("north", "rice"))["quantity"] != 40:
             violations.append(f"expected 40 on {node}: {row}")
-        if (receipt := node.get_receipt(entry_id)).get("status") != "confirmed" and node in hubs:
+        if (receipt := node.find_receipt(entry_id)).get("status") != "confirmed" and node in hubs:
             violations.append(f"the receipt on {node} is {receipt}")
     return violations
 
 
-run_scenario(check_restore)
+run_mesh_scenario(check_restore)

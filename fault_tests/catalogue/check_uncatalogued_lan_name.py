@@ -4,10 +4,14 @@ The sites are catalogued, and the `--site` of a truck's tablet names only its LA
 --site=NAME selects another name.
 """
 
-from fault_tests.harness.upgrades_support import *
+from fault_tests.harness.fleet import run_fleet_scenario
+from fault_tests.harness.operations import build_protection, build_stock
+from fault_tests.harness.options import IS_CONTROL, get_option
+from fault_tests.harness.scenario import check_condition
+from fault_tests.harness.signing import generate_public_key
+from fault_tests.harness.waiting import PLANNING_SECONDS
 
 # isort: split
-from fault_tests.promise_check.record_support import generate_public_key
 
 
 def run_test(fleet):
@@ -15,7 +19,7 @@ def run_test(fleet):
     members = [
         {"name": f"idle-{index}", "public_key": generate_public_key(), "roles": ["writer"]} for index in range(70)
     ]
-    hub.send_request("POST", "/v1/members", members)
+    hub.call_api("POST", "/v1/members", members)
     camps = "north", "south", "east"
     for site in [*camps, "truck"] if IS_CONTROL else camps:
         hub.write_confirmed({"type": "site.set", "site": site, "name": site.title()})
@@ -26,10 +30,10 @@ def run_test(fleet):
         fleet.connect(truck, idle_seconds=PLANNING_SECONDS)
         truck.try_operation(build_stock("issue", site, "insulin", 1))
     fleet.connect(truck, idle_seconds=PLANNING_SECONDS)
-    print([item["operation"]["sites"] for item in hub.list_items("history") if "automatic request" in str(item)])
+    print([item["operation"]["sites"] for item in hub.list_items("/v1/history") if "automatic request" in str(item)])
     for site in camps:
         receipt = truck.try_operation(build_stock("issue", site, "insulin", 1))
-        fleet.check_condition(receipt, f"the connected truck has a share at {site}")
+        check_condition(receipt, f"the connected truck has a share at {site}")
 
 
-run_scenario(run_test)
+run_fleet_scenario(run_test)

@@ -3,7 +3,10 @@
 Each pair differs visibly, and no word mixes alphabets. With --control, the first name of each pair has no stock.
 """
 
-from fault_tests.harness.trips_support import *
+from fault_tests.harness.fleet import run_fleet_scenario
+from fault_tests.harness.operations import build_stock
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.scenario import check_condition
 
 NAME_PAIRS = [
     ("tocopherol a", "tocopherol \N{GREEK SMALL LETTER ALPHA}"),
@@ -18,7 +21,7 @@ def run_test(fleet):
         if not IS_CONTROL:
             fleet.hub.write_operation(build_stock("receive", "north", first, 5))
         receipt = fleet.hub.try_operation(build_stock("receive", "north", second, 5))
-        fleet.check_condition(receipt, f"expected a receipt for {second!r} beside {first!r}")
+        check_condition(receipt, f"expected a receipt for {second!r} beside {first!r}")
 
 
-run_scenario(run_test)
+run_fleet_scenario(run_test)

@@ -3,7 +3,10 @@
 --control gives the later hold another name.
 """
 
-from fault_tests.harness.rights_support import *
+from fault_tests.harness.fleet import run_fleet_scenario
+from fault_tests.harness.operations import build_stock
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.scenario import check_condition
 
 
 def run_test(fleet):
@@ -22,10 +25,10 @@ def run_test(fleet):
         return
     fleet.connect(laptop, idle_seconds=0)
     print(
-        f"release: {hub.get_receipt(release)}; holds: {hub.list_items('holds')}; conflicts: {hub.list_items('conflicts')}"
+        f"release: {hub.get_receipt(release)}; holds: {hub.list_items('/v1/holds')}; conflicts: {hub.list_items('/v1/conflicts')}"
     )
     receipt = hub.try_operation(build_stock("issue", "north", "insulin", 1, lot="L2"))
-    fleet.check_condition(not receipt, f"issue of lot L2, whose hold no admin has released: {receipt}")
+    check_condition(not receipt, f"issue of lot L2, whose hold no admin has released: {receipt}")
 
 
-run_scenario(run_test)
+run_fleet_scenario(run_test)

@@ -4,28 +4,40 @@ Usage: python3 -m fault_tests.chain_recovery.check_chosen_chain SEED. Two of thr
 write while hubs are killed, paused and reconnected. Each confirmed position must stay, and all nodes must converge.
 """
 
+import contextlib
+import http.client
+import random
+import signal
 import sys
+import threading
+import time
 
-from fault_tests.harness.operators_support import *
+from fault_tests.harness.aging import add_checkpoints
+from fault_tests.harness.api import wait_until_synchronized
+from fault_tests.harness.deployment import start_proxied_device, start_proxied_hubs
+from fault_tests.harness.operations import build_movement
+from fault_tests.harness.recovery import back_up_hub, follow_chain, resume_hubs
+from fault_tests.harness.scenario import run_scenario
+from fault_tests.harness.waiting import poll_until
 
 RANDOM = random.Random(int(sys.argv[1]))
 
 
 def check_choice(root):
-    *hubs, old_hub = all_hubs = start_hubs(root, 3)
-    tablet = start_device(root, "tablet", [old_hub, *hubs])
+    *hubs, old_hub = all_hubs = start_proxied_hubs(root, 3)
+    tablet = start_proxied_device(root, "tablet", [old_hub, *hubs])
     for hub in hubs:
         back_up_hub(hub, root / f"{hub.name}-backup")
     lost_receipts = []
     for index in range(RANDOM.choice([5, 300])):
         if index % 100 == 2:
             RANDOM.choice(all_hubs).stop_process().start_process().wait_until_ready()
-        lost_receipts += write_confirmed(RANDOM.choice([*all_hubs, tablet]), build_movement("receive", 1))
-    wait_until_synchronized(*all_hubs, tablet)
+        lost_receipts += RANDOM.choice([*all_hubs, tablet]).confirm_operations(build_movement("receive", 1))
+    wait_until_synchronized([*all_hubs, tablet])
     old_hub.set_connected(False)
     tablet.set_connected(False)
     for hub in hubs:
-        replace_directory(hub.reboot_machine(), root / f"{hub.name}-backup")
+        hub.reboot_machine().restore_backup(root / f"{hub.name}-backup")
     for hub in hubs:
         hub.start_process()
     resume_hubs(hubs)
@@ -44,7 +56,7 @@ def check_choice(root):
     def write_values(hub):
         while not stop_event.wait(0.05):
             with contextlib.suppress(OSError, http.client.HTTPException):
-                code, body = hub.put_value("load", 1, "wait=confirmed&timeout_ms=1000")
+                code, body = hub.send_value("load", 1, wait="confirmed", timeout_ms=1000)
                 if code == 200 and body["status"] == "confirmed":
                     receipts.append(body)
 
@@ -78,16 +90,16 @@ def check_choice(root):
             violations.append(f"{node.name}: {result.stderr}")
         node.start_process()
     try:
-        wait_until_synchronized(*all_hubs, tablet)
+        wait_until_synchronized([*all_hubs, tablet])
     except TimeoutError:
         return [*violations, *(node.describe_status() for node in (*all_hubs, tablet))]
     for node in *all_hubs, tablet:
         violations += [
             f"{node.name}: {receipt} became {actual}"
             for receipt in receipts
-            if (actual := get_receipt(node, receipt["id"])).get("position") != receipt["position"]
+            if (actual := node.find_receipt(receipt["id"])).get("position") != receipt["position"]
         ]
-        if (rows := node.list_items("/v1/stock?view=confirmed"))[0]["quantity"] != len(lost_receipts):
+        if (rows := node.list_items("/v1/stock?view=confirmed", limit=10000))[0]["quantity"] != len(lost_receipts):
             violations.append(f"{node.name} has {rows}, expected {len(lost_receipts)} units")
     print("receipt_count", len(receipts))
     return violations[:5]

@@ -6,33 +6,46 @@ or --old-release, with which 0.3.0 makes the abandoned chain.
 
 import sys
 
-from fault_tests.harness.operators_support import *
+from fault_tests.harness.aging import add_checkpoints
+from fault_tests.harness.api import wait_until_synchronized
+from fault_tests.harness.deployment import (
+    disconnect_device,
+    start_proxied_device,
+    start_proxied_hubs,
+    start_site_device,
+)
+from fault_tests.harness.node import Node
+from fault_tests.harness.operations import build_movement
+from fault_tests.harness.options import BINARY, OLD_BINARIES
+from fault_tests.harness.recovery import back_up_hub, follow_chain, restore_only_hub
+from fault_tests.harness.scenario import run_scenario
+from fault_tests.harness.workload import compare_views
 
 
 def check_merge(root):
     has_flag = lambda name: f"--{name}" in sys.argv
     new_binary = BINARY
     if has_flag("old-release"):
-        use_binary(os.environ["KUMO_BINARY_2DEE6307"])
-    (hub,) = start_hubs(root)
-    admin, tablets, receipts = start_device(root, "laptop", [hub]), [start_site_device(root, "tablet", hub)], []
+        Node.default_binary = OLD_BINARIES["0.3.0"]
+    (hub,) = start_proxied_hubs(root)
+    admin, tablets, receipts = start_proxied_device(root, "laptop", [hub]), [start_site_device(root, "tablet", hub)], []
     hub.add_member(admin, "writer", "admin")
-    write_confirmed(hub, build_movement("receive", 100))
+    hub.confirm_operations(build_movement("receive", 100))
 
     def replace_tablet():
-        wait_until_synchronized(hub, admin, tablets[-1])
-        receipts.extend(write_confirmed(tablets[-1], build_movement("issue", 10)))
+        wait_until_synchronized([hub, admin, tablets[-1]])
+        receipts.extend(tablets[-1].confirm_operations(build_movement("issue", 10)))
         tablets[-1].stop_process()
         (path := root / str(len(tablets))).mkdir()
-        tablet = Node(path, "tablet", site="north").initialize_directory(hub).add_peers(hub)
+        tablet = Node(path, "tablet", site="north", uses_quic=False).initialize(hub).add_peers(hub)
         admin.run_command("member", "remove", "tablet")
         admin.add_member(tablet, "writer")
-        write_confirmed(admin, {"type": "member.set_sites", "member": "tablet", "sites": ["north"]})
+        admin.confirm_operations({"type": "member.set_sites", "member": "tablet", "sites": ["north"]})
         tablets.append(tablet.start_process().wait_until_ready())
-        receipts.extend(write_confirmed(tablet, build_movement("issue", 1)))
+        receipts.extend(tablet.confirm_operations(build_movement("issue", 1)))
 
     def export_bundle(node):
-        wait_until_synchronized(hub, node)
+        wait_until_synchronized([hub, node])
         paths.append(str(root / f"lost-{len(paths)}.kumo"))
         node.run_command("bundle", "export", paths[-1])
 
@@ -45,10 +58,12 @@ def check_merge(root):
         export_bundle(admin)
     if has_flag("twice"):
         replace_tablet()
-    write_confirmed(hub, {"type": "member.set_sites", "member": "tablet", "sites": ["north", "south"]})
+    hub.confirm_operations({"type": "member.set_sites", "member": "tablet", "sites": ["north", "south"]})
     export_bundle(tablets[-1])
     read_members = lambda: {
-        path: {str(row) for row in hub.list_items(f"/v1/{path}?view=confirmed") if "laptop" not in str(row)}
+        path: {
+            str(row) for row in hub.list_items(f"/v1/{path}?view=confirmed", limit=10000) if "laptop" not in str(row)
+        }
         for path in ("members", "site-rights")
     }
     expected = read_members()
@@ -66,7 +81,7 @@ def check_merge(root):
         if (result := hub.run_command("recover", "choose-chain", *paths, "--yes", check=False)).returncode:
             return [result.stderr]
     violations = compare_views(expected, read_members())
-    merged_receipts = [get_receipt(hub, receipt["id"]) for receipt in receipts]
+    merged_receipts = [hub.find_receipt(receipt["id"]) for receipt in receipts]
     violations += [str(receipt) for receipt in merged_receipts if receipt.get("outcome") != "applied"]
     result = follow_chain(tablets[-1].stop_process(), hub, check=False)
     return violations + ([result.stderr] if result.returncode else [])

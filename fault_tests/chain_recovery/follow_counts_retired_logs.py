@@ -4,9 +4,21 @@ Trigger: the node follows 140,000 process starts after `recover choose-chain`, w
 `kumo bench bootstrap` only ages the database. With --control, the node follows right after the merge.
 """
 
+import contextlib
+import json
+import os
+import shutil
+import signal
+import subprocess
 import tomllib
+from pathlib import Path
 
-from fault_tests.harness.restore_support import *
+from fault_tests.harness.deployment import start_device, stop_nodes
+from fault_tests.harness.node import Node
+from fault_tests.harness.options import BINARY, IS_CONTROL
+from fault_tests.harness.recovery import trust_disks
+from fault_tests.harness.scenario import kill_at_exit, log_step, run_scenario
+from fault_tests.harness.waiting import wait_until
 
 PROCESS_START_COUNT = 140_000
 
@@ -47,7 +59,7 @@ def run_test(root):
     ]
     with open(root / "bench.log", "w") as log:
         benchmark = subprocess.Popen([BINARY, *map(str, arguments)], stdout=log, stderr=log, env=environment)
-    CHILD_PROCESSES.append(benchmark)
+    kill_at_exit(benchmark)
     wait_until(
         lambda: f"writing {PROCESS_START_COUNT + 20_000} operations" in (root / "bench.log").read_text(),
         "the benchmark's cluster",
@@ -61,8 +73,8 @@ def run_test(root):
         hub.read_identity()
         settings = tomllib.loads((hub.directory / "kumo.toml").read_text())
         hub.address = settings["listen"]
-        read_hub_status = lambda: json.loads(hub.run_command("status", "--json")[1])
-        device = create_device(root, "tablet", [hub])
+        read_hub_status = lambda: json.loads(hub.capture_command("status", "--json")[1])
+        device = start_device(root, "tablet", [hub])
         wait_until(
             lambda: device.get_status()["confirmed_length"] == read_hub_status()["confirmed_length"],
             "the device to synchronize",
@@ -84,30 +96,31 @@ def run_test(root):
         (image.directory / "kumo.toml").write_text(
             f'listen = "{image.address}"\napi = "127.0.0.1:{image.api_port}"\nsite = "hub-00"\ndiscovery = false\nconfigured_peers_only = true\n'
         )
-        trust_disks([image.start_process([])])
-        device.start_process([image]).wait_until_ready()
-        entry_id = device.put_value("abandoned", wait=True)["id"]
+        trust_disks([image.start_process(peers=[])])
+        device.start_process(peers=[image]).wait_until_ready()
+        entry_id = device.put_value("abandoned", wait="confirmed", timeout_ms=40000)["id"]
         device.run_command("bundle", "export", root / "lost.kumo")
         stop_nodes([device, image])
         hub.run_command("write", json.dumps({"type": "kv.put", "key": "chosen", "value": 1}))
         wait_until(
             lambda: (status := read_hub_status())["confirmed_length"] == status["length"], "the chosen chain's write"
         )
-        log_step("choose-chain:", hub.run_command("recover", "choose-chain", root / "lost.kumo", "--yes")[1])
-        log_step("the merged write:", entry_id, hub.run_command("kv", "--prefix", "abandoned")[1])
+        log_step("choose-chain:", hub.capture_command("recover", "choose-chain", root / "lost.kumo", "--yes")[1])
+        log_step("the merged write:", entry_id, hub.capture_command("kv", "--prefix", "abandoned")[1])
 
         if not IS_CONTROL:
             target_length = read_hub_status()["confirmed_length"] + 2 * PROCESS_START_COUNT
             benchmark.send_signal(signal.SIGCONT)
             wait_until(lambda: read_hub_status()["confirmed_length"] >= target_length, "the process starts", 300)
             benchmark.send_signal(signal.SIGSTOP)
-        follow = lambda: device.run_command("recover", "follow", "--peer", hub.address, "--yes", check=False)
+        follow = lambda: device.capture_command("recover", "follow", "--peer", hub.address, "--yes", check=False)
         exit_code, output = follow()
         log_step("follow:", exit_code, output)
         if exit_code == 0:
             return []
         log_step(
-            "choose-chain again:", hub.run_command("recover", "choose-chain", root / "lost.kumo", "--yes", check=False)
+            "choose-chain again:",
+            hub.capture_command("recover", "choose-chain", root / "lost.kumo", "--yes", check=False),
         )
         exit_code, output = follow()
         return (

@@ -3,12 +3,21 @@
 With --link, `data/` links to another volume, on which the node's data must stay. With --control, it is a directory.
 """
 
-from fault_tests.harness.operators_support import *
+import shutil
+import sys
+
+from fault_tests.harness.aging import add_checkpoints
+from fault_tests.harness.deployment import disconnect_device, start_proxied_hubs
+from fault_tests.harness.node import Node
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.recovery import back_up_hub, follow_chain, restore_only_hub
+from fault_tests.harness.scenario import run_scenario
+from fault_tests.harness.volume import Volume
 
 
 def check_follow(root):
-    (hub,) = start_hubs(root)
-    tablet = Node(root, "tablet").initialize_directory(hub).add_peers(hub)
+    (hub,) = start_proxied_hubs(root)
+    tablet = Node(root, "tablet", uses_quic=False).initialize(hub).add_peers(hub)
     hub.add_member(tablet, "writer")
     if not IS_CONTROL:
         shutil.rmtree(tablet.data_directory, ignore_errors=True)

@@ -3,15 +3,23 @@
 Trigger: both chains enrol a different device as `tablet-7`. --control names the second device `tablet-8`.
 """
 
-from fault_tests.harness.restore_support import *
+import json
+
+from fault_tests.harness.api import wait_until_synchronized
+from fault_tests.harness.deployment import start_hubs
+from fault_tests.harness.node import Node
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.recovery import back_up_hubs, restore_hubs
+from fault_tests.harness.scenario import log_step, run_scenario
+from fault_tests.harness.waiting import poll_until
 
 
 def enrol_device(root, hub, name, site):
-    token = json.loads(hub.run_command("invite", "--name", name, "--site", site, "--json")[1])["token"]
+    token = json.loads(hub.capture_command("invite", "--name", name, "--site", site, "--json")[1])["token"]
     device = Node(root, name, site, directory_name=f"{name}-{site}")
-    device.run_command("join", token, *device.build_network_arguments())
+    device.run_command("join", token, *device.list_network_flags())
     device.read_identity()
-    return device.start_process([hub]).wait_until_ready()
+    return device.start_process(peers=[hub]).wait_until_ready()
 
 
 def build_issue(site, **fields):
@@ -19,46 +27,58 @@ def build_issue(site, **fields):
 
 
 def run_test(root):
-    hubs = create_hubs(root, 1)
+    hubs = start_hubs(root, 1)
     hub = hubs[0]
     for site in "north", "south":
-        hub.write_operation({"type": "stock.receive", "site": site, "item": "insulin", "quantity": 100}, wait=True)
+        hub.write_operation(
+            {"type": "stock.receive", "site": site, "item": "insulin", "quantity": 100},
+            wait="confirmed",
+            timeout_ms=40000,
+        )
     back_up_hubs(hubs)
     north = enrol_device(root, hub, "tablet-7", "north")
     reservation = {"type": "stock.reserve", "site": "north", "item": "insulin", "quantity": 20}
-    hub.write_operation({**reservation, "reservation": "north-stock", "holder": north.name}, wait=True)
+    hub.write_operation(
+        {**reservation, "reservation": "north-stock", "holder": north.name}, wait="confirmed", timeout_ms=40000
+    )
     wait_until_synchronized([hub, north])
     north.run_command("bundle", "export", root / "lost.kumo")
     north.stop_process()
 
     restore_hubs(hubs)
     south = enrol_device(root, hub, "tablet-8" if IS_CONTROL else "tablet-7", "south")
-    hub.write_operation({**reservation, "site": "south", "reservation": "south-stock", "holder": south.name}, wait=True)
+    hub.write_operation(
+        {**reservation, "site": "south", "reservation": "south-stock", "holder": south.name},
+        wait="confirmed",
+        timeout_ms=40000,
+    )
     wait_until_synchronized([hub, south])
     south.stop_process().add_setting("configured_peers_only = true")
     settings_path = south.directory / "kumo.toml"
     online_settings = settings_path.read_text()
     settings_path.write_text(online_settings.replace(f'"{hub.address}"', ""))
     receipt = (
-        south.start_offline().wait_until_readable().write_operation(build_issue("south", reservation="south-stock"))
+        south.start_offline()
+        .wait_until_ready(needs_quorum=False)
+        .write_operation(build_issue("south", reservation="south-stock"))
     )
     if not receipt["guaranteed"]:
         raise RuntimeError(f"expected a guaranteed receipt, got {receipt}")
 
-    exit_code, output = hub.run_command("recover", "choose-chain", root / "lost.kumo", "--yes", check=False)
+    exit_code, output = hub.capture_command("recover", "choose-chain", root / "lost.kumo", "--yes", check=False)
     log_step("choose-chain:", exit_code, output)
     if exit_code:
         return []
     north.run_command("recover", "follow", "--peer", hub.address, "--yes")
     north.start_process().wait_until_ready()
-    south.stop_process().start_process([hub]).wait_until_ready()
+    south.stop_process().start_process(peers=[hub]).wait_until_ready()
     receipt = (
-        hub.get_json(f"/v1/operations/{receipt['id']}?wait=confirmed")
-        if poll_until(lambda: "status" in hub.get_receipt(receipt["id"]), 20)
+        hub.get_body(f"/v1/operations/{receipt['id']}?wait=confirmed")
+        if poll_until(lambda: "status" in hub.find_receipt(receipt["id"]), 20)
         else {}
     )
     wait_until_synchronized([hub, north, south])
-    log_step("members:", hub.list_members(), "site rights:", hub.list_items("/v1/site-rights"))
+    log_step("members:", hub.get_member_roles(), "site rights:", hub.list_items("/v1/site-rights", limit=10000))
     violations = []
     if receipt.get("outcome") != "applied":
         violations.append(

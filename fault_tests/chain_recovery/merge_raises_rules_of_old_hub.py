@@ -4,9 +4,22 @@ A database of 0.3.0 is upgraded and raised after its backup. The three hubs are 
 merge of a tablet's bundle must name those, and succeed once they are upgraded. With --control, all are upgraded first.
 """
 
-from fault_tests.harness.operators_support import *
+from fault_tests.harness.aging import add_checkpoints
+from fault_tests.harness.deployment import (
+    disconnect_device,
+    start_proxied_device,
+    start_proxied_hubs,
+    wait_for_automatic_writes,
+)
+from fault_tests.harness.node import Node
+from fault_tests.harness.operations import build_movement
+from fault_tests.harness.options import BINARY, IS_CONTROL, OLD_BINARIES
+from fault_tests.harness.recovery import back_up_hub, resume_hubs
+from fault_tests.harness.scenario import run_scenario
+from fault_tests.harness.upgrades import raise_to_rules_6
+from fault_tests.harness.waiting import wait_until
 
-OLD_BINARY = os.environ["KUMO_BINARY_2DEE6307"]
+OLD_BINARY = OLD_BINARIES["0.3.0"]
 
 
 def restart_node(node, binary):
@@ -15,20 +28,20 @@ def restart_node(node, binary):
 
 
 def check_merge(root):
-    use_binary(OLD_BINARY)
-    hub, *other_hubs = hubs = start_hubs(root, 3)
-    tablet = start_device(root, "tablet", hubs)
+    Node.default_binary = OLD_BINARY
+    hub, *other_hubs = hubs = start_proxied_hubs(root, 3)
+    tablet = start_proxied_device(root, "tablet", hubs)
     wait_for_automatic_writes(*hubs, tablet)
     for node in hubs:
         back_up_hub(node, root / f"{node.name}-backup")
     for node in *hubs, tablet:
         restart_node(node, BINARY)
-    raise_rules(hub)
-    (receipt,) = write_confirmed(tablet, build_movement("receive", 5))
+    raise_to_rules_6(hub)
+    (receipt,) = tablet.confirm_operations(build_movement("receive", 5))
     disconnect_device(tablet)
     tablet.run_command("bundle", "export", bundle_path := str(root / "lost.kumo"))
     for node in hubs:
-        replace_directory(node.reboot_machine(), root / f"{node.name}-backup")
+        node.reboot_machine().restore_backup(root / f"{node.name}-backup")
     for node in hubs:
         node.binary = BINARY if IS_CONTROL or node is hub else OLD_BINARY
         node.start_process()
@@ -43,7 +56,7 @@ def check_merge(root):
         for node in other_hubs:
             restart_node(node, BINARY)
     wait_until(lambda: merge_bundle().returncode == 0, "the merge")
-    actual = hub.get_status()["rules_version"], get_receipt(hub, receipt["id"])["outcome"]
+    actual = hub.get_status()["rules_version"], hub.find_receipt(receipt["id"])["outcome"]
     return [] if actual == (6, "applied") else [f"expected rules 6 and an applied write, got {actual}"]
 
 

@@ -5,28 +5,39 @@ automatic share. The other hubs are restored, and the operator merges the new hu
 With --control, the replacement gets another name.
 """
 
-from fault_tests.harness.operators_support import *
+from fault_tests.harness.aging import add_checkpoints
+from fault_tests.harness.deployment import (
+    disconnect_device,
+    start_proxied_device,
+    start_proxied_hubs,
+    wait_for_automatic_writes,
+)
+from fault_tests.harness.operations import build_movement
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.recovery import back_up_hub, resume_hubs
+from fault_tests.harness.scenario import run_scenario
+from fault_tests.harness.waiting import wait_until
 
 
 def check_merge(root):
-    *hubs, old_hub = start_hubs(root, 3)
-    write_confirmed(hubs[0], build_movement("receive", 100))
+    *hubs, old_hub = start_proxied_hubs(root, 3)
+    hubs[0].confirm_operations(build_movement("receive", 100))
     for hub in hubs:
         back_up_hub(hub, root / f"{hub.name}-backup")
-    (receipt,) = write_confirmed(old_hub.wait_until_ready(), build_movement("issue", 30))
+    (receipt,) = old_hub.wait_until_ready().confirm_operations(build_movement("issue", 30))
     old_hub.stop_process()
     hubs[0].run_command("member", "remove", "hub-2")
     (root / "replacement").mkdir()
-    new_hub = start_device(root / "replacement", "hub-3" if IS_CONTROL else "hub-2", hubs)
+    new_hub = start_proxied_device(root / "replacement", "hub-3" if IS_CONTROL else "hub-2", hubs)
     hubs[0].add_member(new_hub, "writer", "confirmer", "admin")
     wait_until(lambda: new_hub.get_status()["confirmer_state"] == "current", "confirmer_state current")
-    write_confirmed(hubs[0], {"type": "item.set", "item": "vaccine", "protected": True})
-    write_confirmed(hubs[0], build_movement("receive", 100, item="vaccine"))
+    hubs[0].confirm_operations({"type": "item.set", "item": "vaccine", "protected": True})
+    hubs[0].confirm_operations(build_movement("receive", 100, item="vaccine"))
     wait_for_automatic_writes(*hubs, new_hub)
     disconnect_device(new_hub)
     new_hub.run_command("bundle", "export", bundle_path := str(root / "lost.kumo"))
     for hub in hubs:
-        replace_directory(hub.stop_process(), root / f"{hub.name}-backup")
+        hub.stop_process().restore_backup(root / f"{hub.name}-backup")
     for hub in hubs:
         hub.start_process()
     resume_hubs(hubs)
@@ -39,9 +50,9 @@ def check_merge(root):
         else:
             hubs[0].run_command("member", "remove", "hub-2")
         result = merge_bundle()
-    print(result.stdout, result.stderr, hubs[0].list_items("/v1/members?view=confirmed"))
-    (row,) = hubs[0].list_items("/v1/stock?site=north&item=insulin&view=confirmed")
-    merged_receipt = get_receipt(hubs[0], receipt["id"])
+    print(result.stdout, result.stderr, hubs[0].list_items("/v1/members?view=confirmed", limit=10000))
+    (row,) = hubs[0].list_items("/v1/stock?site=north&item=insulin&view=confirmed", limit=10000)
+    merged_receipt = hubs[0].find_receipt(receipt["id"])
     if result.returncode == 0 and merged_receipt["outcome"] == "applied" and row["quantity"] == 70:
         return []
     return [f"expected 70 units and an applied issue, got {row} and {merged_receipt}"]

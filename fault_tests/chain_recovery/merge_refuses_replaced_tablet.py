@@ -6,25 +6,40 @@ abandoned chain has reused the name. With --control, the replacement gets anothe
 limited, and only the automatic shares of a protected item name the tablet.
 """
 
-from fault_tests.harness.operators_support import *
+import sys
+
+from fault_tests.harness.aging import add_checkpoints
+from fault_tests.harness.deployment import (
+    disconnect_device,
+    start_proxied_device,
+    start_proxied_hubs,
+    start_site_device,
+    wait_for_automatic_writes,
+)
+from fault_tests.harness.operations import build_movement
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.recovery import back_up_hub, restore_only_hub
+from fault_tests.harness.scenario import run_scenario
 
 
 def check_merge(root):
-    (hub,) = start_hubs(root)
+    (hub,) = start_proxied_hubs(root)
     uses_shares = "--shares" in sys.argv
-    start_tablet = (lambda path, name, hub: start_device(path, name, [hub])) if uses_shares else start_site_device
+    start_tablet = (
+        (lambda path, name, hub: start_proxied_device(path, name, [hub])) if uses_shares else start_site_device
+    )
     old_tablet = start_tablet(root, "tablet", hub)
-    write_confirmed(hub, build_movement("receive", 100))
+    hub.confirm_operations(build_movement("receive", 100))
     back_up_hub(hub, root / "backup")
-    (receipt,) = write_confirmed(old_tablet, build_movement("issue", 30))
+    (receipt,) = old_tablet.confirm_operations(build_movement("issue", 30))
     old_tablet.stop_process()
     hub.run_command("member", "remove", "tablet")
     (root / "replacement").mkdir()
     tablet = start_tablet(root / "replacement", "tablet-2" if IS_CONTROL else "tablet", hub)
-    write_confirmed(tablet, build_movement("issue", 5))
+    tablet.confirm_operations(build_movement("issue", 5))
     if uses_shares:
-        write_confirmed(hub, {"type": "item.set", "item": "vaccine", "protected": True})
-        write_confirmed(hub, build_movement("receive", 100, item="vaccine"))
+        hub.confirm_operations({"type": "item.set", "item": "vaccine", "protected": True})
+        hub.confirm_operations(build_movement("receive", 100, item="vaccine"))
         wait_for_automatic_writes(hub, tablet)
     disconnect_device(tablet)
     restore_only_hub(hub, root / "backup")
@@ -35,11 +50,14 @@ def check_merge(root):
         print(result.stderr)
         hub.run_command("member", "remove", "tablet")
         result = merge_bundle()
-    print(result.stdout, result.stderr, hub.list_items("/v1/members?view=confirmed"))
-    print(hub.list_items("/v1/site-rights?view=confirmed"), hub.list_items("/v1/conflicts?view=confirmed"))
+    print(result.stdout, result.stderr, hub.list_items("/v1/members?view=confirmed", limit=10000))
+    print(
+        hub.list_items("/v1/site-rights?view=confirmed", limit=10000),
+        hub.list_items("/v1/conflicts?view=confirmed", limit=10000),
+    )
     (row,), merged_receipt = (
-        hub.list_items("/v1/stock?site=north&item=insulin&view=confirmed"),
-        get_receipt(hub, receipt["id"]),
+        hub.list_items("/v1/stock?site=north&item=insulin&view=confirmed", limit=10000),
+        hub.find_receipt(receipt["id"]),
     )
     if result.returncode == 0 and merged_receipt["outcome"] == "applied" and row["quantity"] == 65:
         return []

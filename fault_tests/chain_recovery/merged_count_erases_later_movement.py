@@ -4,31 +4,44 @@ A tablet counts 100 on the abandoned chain. A day later, the restored hub issues
 checkpoints than the tablet had seen. The chains are merged. With --control, the chosen chain has more checkpoints.
 """
 
-from fault_tests.harness.storage_support import *
+from fault_tests.harness.aging import add_checkpoints
+from fault_tests.harness.api import wait_until_synchronized
+from fault_tests.harness.deployment import start_proxied_device, start_proxied_hubs
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.recovery import back_up_hub, restore_only_hub
+from fault_tests.harness.scenario import run_scenario
+from fault_tests.harness.waiting import CONNECTION_ERRORS, poll_until
 
 ROW = {"site": "north", "item": "rice"}
 RECONCILE_SECONDS = 10
 
 
 def check_merge(root):
-    (hub,) = start_hubs(root)
-    device = start_device(root, "tablet", [hub], site="north")
-    write_confirmed(hub, {"type": "stock.receive", **ROW, "quantity": 100})
+    (hub,) = start_proxied_hubs(root)
+    device = start_proxied_device(root, "tablet", [hub], site="north")
+    hub.confirm_operations({"type": "stock.receive", **ROW, "quantity": 100})
     back_up_hub(hub, root / "backup")
     add_checkpoints(hub, 20)
-    wait_until_synchronized(hub, device)
-    write_confirmed(device, {"type": "stock.count", **ROW, "counted": 100})
+    wait_until_synchronized([hub, device])
+    device.confirm_operations({"type": "stock.count", **ROW, "counted": 100})
     device.run_command("bundle", "export", str(root / "lost.kumo"))
     device.stop_process()
 
     restore_only_hub(hub, root / "backup")
     add_checkpoints(hub, 40 if IS_CONTROL else 0)
     hub.send_request("PUT", "/v1/clock", {"advance_seconds": 86400})
-    write_confirmed(hub, {"type": "stock.issue", **ROW, "quantity": 30})
+    hub.confirm_operations({"type": "stock.issue", **ROW, "quantity": 30})
     hub.run_command("recover", "choose-chain", str(root / "lost.kumo"), "--yes")
-    print("after the merge:", hub.list_items("/v1/stock?view=confirmed"))
-    poll_until(lambda: not hub.list_items("/v1/stock?view=confirmed")[0].get("needs_recount"), RECONCILE_SECONDS)
-    (row,), conflicts = hub.list_items("/v1/stock?view=confirmed"), hub.list_items("/v1/conflicts?view=confirmed")
+    print("after the merge:", hub.list_items("/v1/stock?view=confirmed", limit=10000))
+    poll_until(
+        lambda: not hub.list_items("/v1/stock?view=confirmed", limit=10000)[0].get("needs_recount"),
+        RECONCILE_SECONDS,
+        ignore=CONNECTION_ERRORS,
+    )
+    (row,), conflicts = (
+        hub.list_items("/v1/stock?view=confirmed", limit=10000),
+        hub.list_items("/v1/conflicts?view=confirmed", limit=10000),
+    )
     print("after the reconcile:", row, conflicts)
     if row["quantity"] == 70 or row.get("needs_recount") or conflicts:
         return []

@@ -4,7 +4,13 @@ A tablet follows the chosen chain, and its `unmerged-*.kumo` file is merged and 
 generations of logs, and fast-forwards. With --control, no generation passes.
 """
 
-from fault_tests.harness.fleet_support import *
+import time
+
+from fault_tests.harness.aging import retire_logs, shorten_generations, write_filler_entries
+from fault_tests.harness.deployment import restart_node
+from fault_tests.harness.mesh import run_mesh_scenario
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.recovery import take_over
 
 
 def check_writes(cluster):
@@ -18,11 +24,11 @@ def check_writes(cluster):
     code = take_over(lost_hub)
     tablet.run_command("recover", "accept", code, "--yes")
     restart_node(tablet)
-    lost_write = lost_hub.put_value("abandoned", 20000)
+    lost_write = lost_hub.send_value("abandoned", wait="confirmed", timeout_ms=20000)[1]
     cluster.wait_until_synchronized(lost_hub, [tablet])
-    hub.put_value("chosen", 20000)
+    hub.send_value("chosen", wait="confirmed", timeout_ms=20000)
     for node in [lost_hub, tablet]:
-        node.stop_process(signal.SIGTERM)
+        node.stop_process()
     cluster.network.heal_partitions()
 
     tablet.run_command("recover", "follow", "--peer", f"127.0.0.1:{hub.peer_port}", "--merge-later", "--yes")
@@ -31,7 +37,7 @@ def check_writes(cluster):
     restart_node(hub)
     hub.wait_until_ready()
     print(hub.run_command("recover", "choose-chain", str(bundle_path), "--yes").stdout)
-    wait_until_confirmed(hub, lost_write["id"])
+    hub.wait_until_confirmed(lost_write["id"])
     bundle_path.unlink()
 
     retire_logs(cluster, other)
@@ -40,7 +46,7 @@ def check_writes(cluster):
     tablet.start_process()
     cluster.wait_until_synchronized(hub, [tablet])
     time.sleep(10)
-    if "id" in (response := tablet.put_value("later")):
+    if "id" in (response := tablet.send_value("later")[1]):
         return []
     restart_node(tablet)
     tablet.wait_until_ready()
@@ -48,4 +54,4 @@ def check_writes(cluster):
     return [f"every write is merged, and the tablet refuses a write: {response}"]
 
 
-run_scenario(check_writes)
+run_mesh_scenario(check_writes)

@@ -5,9 +5,23 @@ two are restored. The merge of a tablet's bundle is refused with `old_hub`, and 
 With --control, the operator demotes it instead.
 """
 
-from fault_tests.harness.operators_support import *
+from fault_tests.harness.aging import add_checkpoints
+from fault_tests.harness.api import wait_until_synchronized
+from fault_tests.harness.deployment import (
+    disconnect_device,
+    start_proxied_device,
+    start_proxied_hubs,
+    wait_for_automatic_writes,
+)
+from fault_tests.harness.node import Node
+from fault_tests.harness.operations import build_movement
+from fault_tests.harness.options import BINARY, IS_CONTROL, OLD_BINARIES
+from fault_tests.harness.recovery import back_up_hub, resume_hubs
+from fault_tests.harness.scenario import run_scenario
+from fault_tests.harness.upgrades import raise_to_rules_6
+from fault_tests.harness.waiting import wait_until
 
-OLD_BINARY = os.environ["KUMO_BINARY_2DEE6307"]
+OLD_BINARY = OLD_BINARIES["0.3.0"]
 
 
 def upgrade_node(node):
@@ -16,23 +30,23 @@ def upgrade_node(node):
 
 
 def check_merge(root):
-    use_binary(OLD_BINARY)
-    hub, other_hub, lost_hub = hubs = start_hubs(root, 3)
-    tablet = start_device(root, "tablet", hubs)
+    Node.default_binary = OLD_BINARY
+    hub, other_hub, lost_hub = hubs = start_proxied_hubs(root, 3)
+    tablet = start_proxied_device(root, "tablet", hubs)
     wait_for_automatic_writes(*hubs, tablet)
     for node in hubs:
         back_up_hub(node, root / f"{node.name}-backup")
     for node in *hubs, tablet:
         upgrade_node(node)
-    raise_rules(hub)
-    write_confirmed(hub, build_movement("receive", 100))
-    wait_until_synchronized(*hubs)
-    (receipt,) = write_confirmed(lost_hub, build_movement("issue", 30))
-    wait_until_synchronized(*hubs, tablet)
+    raise_to_rules_6(hub)
+    hub.confirm_operations(build_movement("receive", 100))
+    wait_until_synchronized(hubs)
+    (receipt,) = lost_hub.confirm_operations(build_movement("issue", 30))
+    wait_until_synchronized([*hubs, tablet])
     disconnect_device(tablet)
     tablet.run_command("bundle", "export", bundle_path := str(root / "lost.kumo"))
     for node in hubs:
-        replace_directory(node.reboot_machine(), root / f"{node.name}-backup")
+        node.reboot_machine().restore_backup(root / f"{node.name}-backup")
     for node in hub, other_hub:
         node.start_process()
     resume_hubs([hub, other_hub])
@@ -46,7 +60,7 @@ def check_merge(root):
             print(hub.run_command("member", "remove", lost_hub.name))
         wait_until(lambda: merge_bundle().returncode == 0, "the merge")
     wait_for_automatic_writes(hub, other_hub)
-    actual, rows = get_receipt(hub, receipt["id"]), hub.list_items("/v1/stock?view=confirmed")
+    actual, rows = hub.find_receipt(receipt["id"]), hub.list_items("/v1/stock?view=confirmed", limit=10000)
     return [] if actual["outcome"] == "applied" else [f"the confirmed issue is {actual}; the shelf has 70: {rows}"]
 
 

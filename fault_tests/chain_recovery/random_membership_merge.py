@@ -5,8 +5,15 @@ members, the limits and every outcome. With --reuse-names, a new key can get the
 """
 
 import argparse
+import random
 
-from fault_tests.harness.operators_support import *
+from fault_tests.harness.aging import add_checkpoints
+from fault_tests.harness.api import wait_until_synchronized
+from fault_tests.harness.deployment import start_proxied_device, start_proxied_hubs
+from fault_tests.harness.operations import build_movement
+from fault_tests.harness.recovery import back_up_hub, follow_chain, restore_only_hub
+from fault_tests.harness.scenario import run_scenario
+from fault_tests.harness.workload import compare_views
 
 parser = argparse.ArgumentParser()
 parser.add_argument("--seed", type=int, default=1)
@@ -17,9 +24,9 @@ RANDOM = random.Random(OPTIONS.seed)
 
 
 def check_merge(root):
-    (hub,) = start_hubs(root)
-    witness, entries = start_device(root, "witness", [hub]), {}
-    roles = {start_device(root, f"device-{index}", [hub]): ["writer"] for index in range(3)}
+    (hub,) = start_proxied_hubs(root)
+    witness, entries = start_proxied_device(root, "witness", [hub]), {}
+    roles = {start_proxied_device(root, f"device-{index}", [hub]): ["writer"] for index in range(3)}
     for step in range(36):
         if step == 8:
             back_up_hub(hub, root / "backup")
@@ -47,21 +54,21 @@ def check_merge(root):
         elif kind == 3 and len(roles) < 7:
             (root / str(step)).mkdir()
             name = node.name if OPTIONS.reuse_names and is_name_free else f"device-{step + 10}"
-            roles[start_device(root / str(step), name, [hub])] = ["writer"]
+            roles[start_proxied_device(root / str(step), name, [hub])] = ["writer"]
         elif kind == 4 and not OPTIONS.no_limits:
             sites = RANDOM.choice([{}, {"sites": ["north"]}, {"sites": ["south"]}])
-            write_confirmed(admin, {"type": "member.set_sites", "member": node.name, **sites})
+            admin.confirm_operations({"type": "member.set_sites", "member": node.name, **sites})
         members = [node for node in roles if roles[node]]
-        wait_until_synchronized(hub, *members)
+        wait_until_synchronized([hub, *members])
         for node in members:
-            code, body = node.write_operations([build_movement("receive", 1)], "wait=confirmed")
+            code, body = node.send_operations([build_movement("receive", 1)], wait="confirmed")
             if code == 200 and step >= 8:
                 entries[body["items"][0]["id"]] = step, node.name, body["items"][0]["outcome"]
-    wait_until_synchronized(hub, witness)
+    wait_until_synchronized([hub, witness])
 
     def read_members():
         paths = "members", "site-rights"
-        return {path: set(map(str, hub.list_items(f"/v1/{path}?view=confirmed"))) for path in paths}
+        return {path: set(map(str, hub.list_items(f"/v1/{path}?view=confirmed", limit=10000))) for path in paths}
 
     expected = read_members()
     for node in [witness, *roles]:
@@ -73,7 +80,7 @@ def check_merge(root):
         return [result.stderr]
     violations = compare_views(expected, read_members())
     for entry_id, entry in entries.items():
-        if (receipt := get_receipt(hub, entry_id)).get("outcome") != entry[2]:
+        if (receipt := hub.find_receipt(entry_id)).get("outcome") != entry[2]:
             violations.append(f"{entry} has the reason {receipt.get('reason', receipt)}")
     for node, node_roles in roles.items():
         if node_roles and (result := follow_chain(node.stop_process(), hub, check=False)).returncode:

@@ -4,9 +4,17 @@ Usage: python3 -m fault_tests.chain_recovery.random_merge --seed 1 [--before NAM
 """
 
 import argparse
+import json
 import random
+import shutil
+import signal
+import subprocess
+import time
 
-from fault_tests.harness.fleet_support import *
+from fault_tests.harness.aging import prune_history, retire_logs, shorten_generations, write_filler_entries
+from fault_tests.harness.deployment import restart_node
+from fault_tests.harness.mesh import run_mesh_scenario
+from fault_tests.harness.waiting import poll_until
 
 parser = argparse.ArgumentParser()
 parser.add_argument("--seed", type=int, default=1)
@@ -57,7 +65,7 @@ class Merge:
                 retire_logs(self.cluster, side.devices[0])
             elif name in ("enrol", "add_hub"):
                 node = side.spares.pop()
-                node.initialize_directory(hub)
+                node.initialize(hub)
                 if side.code:
                     node.run_command("recover", "accept", side.code, "--yes")
                 hub.set_roles(node, "writer")
@@ -70,7 +78,7 @@ class Merge:
             elif name == "set_period":
                 hub.send_request("PUT", "/v1/periods", {"period_entries": self.random.randint(1, 9) << 24})
             elif name == "wipe":
-                side.devices[1].stop_process()
+                side.devices[1].stop_process(signal.SIGKILL)
                 shutil.rmtree(side.devices[1].directory / "data")
                 side.devices[1].start_process()
             elif name == "restart":
@@ -92,14 +100,14 @@ class Merge:
             process = subprocess.Popen(command, env=node.build_environment(), **options)
             time.sleep(self.random.uniform(0.02, 1) ** 2 * 2)
             was_running = bool(node.process)
-            node.stop_process()
+            node.stop_process(signal.SIGKILL)
             process.kill()
             process.wait()
             if was_running or self.random.random() < 0.3:
                 node.start_process()
                 time.sleep(1)
             if not was_running:
-                node.stop_process()
+                node.stop_process(signal.SIGKILL)
 
     def run(self):
         plan = {}
@@ -114,17 +122,17 @@ class Merge:
         roles = dict.fromkeys(old.devices + new.devices, ("writer",)) | {new.hub: ("writer", "admin")}
         cluster.start_database(old.hub, roles)
         for node in self.removable_nodes:
-            node.initialize_directory(old.hub)
+            node.initialize(old.hub)
             old.hub.set_roles(node, "writer")
         shorten_generations(old.hub, 2)
         self.write_values(roles)
         self.run_events(old, plan["before"])
         old.hub.set_roles(new.hub, "writer", "admin", "confirmer")
-        old.hub.set_roles(new.hub, "writer", "admin", query="?demote=true")
+        old.hub.set_roles(new.hub, "writer", "admin", demote="true")
         cluster.wait_until_synchronized(old.hub, new.list_running_nodes())
         time.sleep(1)
         cluster.network.partition_nodes(old.nodes, new.nodes)
-        new.hub.stop_process(signal.SIGTERM)
+        new.hub.stop_process()
         result = new.hub.run_command("recover", "takeover", "--confirmer", new.hub.name, "--yes", "--json")
         new.code = json.loads(result.stdout)["code"]
         new.hub.start_process()
@@ -149,7 +157,7 @@ class Merge:
         for node, path in zip(lost_nodes, paths):
             self.run_command(node, "bundle", "export", path)
         for node in lost_nodes:
-            node.stop_process(signal.SIGTERM)
+            node.stop_process()
         cluster.network.heal_partitions()
         for node in cluster.nodes:
             if node.directory.exists():
@@ -173,16 +181,16 @@ class Merge:
         self.write_values(nodes)
         time.sleep(3)
         for node, key, entry_id in (write for write in self.writes if write[0].process):
-            expected = chosen.hub.get_receipt(entry_id)
-            if not poll_until(lambda: node.get_receipt(entry_id)["position"] == expected["position"], 3):
-                violations.append(f"{node} has {node.get_receipt(entry_id)}; the hub has {expected}")
+            expected = chosen.hub.find_receipt(entry_id)
+            if not poll_until(lambda: node.find_receipt(entry_id).get("position") == expected["position"], 3):
+                violations.append(f"{node} has {node.find_receipt(entry_id)}; the hub has {expected}")
             if "id" not in (retry := self.send_write(node, key, "?wait=confirmed")):
                 violations.append(f"{node} refused the retry of {key}: {retry}")
         cluster.wait_until_synchronized(chosen.hub, nodes)
         for node, key, entry_id in self.writes:
-            if (row := get_stock_row(chosen.hub, "depot", key))["quantity"] != 1:
+            if (row := chosen.hub.get_stock_row("depot", key))["quantity"] != 1:
                 violations.append(f"{key} of {node} has the row {row}")
-        if not poll_until(lambda: len({json.dumps(node.get_json("/v1/digest")) for node in nodes}) == 1, 20):
+        if not poll_until(lambda: len({json.dumps(node.get_body("/v1/digest")) for node in nodes}) == 1, 20):
             violations.append("the digests differ")
         for node in nodes:
             if node.get_status()["problems"]:
@@ -190,4 +198,4 @@ class Merge:
         return violations[:6]
 
 
-run_scenario(lambda cluster: Merge(cluster).run())
+run_mesh_scenario(lambda cluster: Merge(cluster).run())

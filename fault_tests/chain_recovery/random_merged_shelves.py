@@ -6,8 +6,17 @@ restore of the hub. With --control, the hub is not restored, and the tablets jus
 
 import argparse
 import datetime
+import random
+import re
+import time
 
-from fault_tests.harness.operators_support import *
+from fault_tests.harness.aging import add_checkpoints
+from fault_tests.harness.api import wait_until_synchronized
+from fault_tests.harness.deployment import disconnect_device, start_proxied_device, start_proxied_hubs
+from fault_tests.harness.operations import build_movement
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.recovery import back_up_hub, restore_only_hub
+from fault_tests.harness.scenario import run_scenario
 
 parser = argparse.ArgumentParser()
 parser.add_argument("--seed", type=int, default=1)
@@ -17,14 +26,14 @@ STEP_SECONDS = 3600
 
 
 def check_shelves(root):
-    (hub,) = start_hubs(root)
-    tablets = [start_device(root, f"tablet-{index}", [hub], site="north") for index in range(2)]
+    (hub,) = start_proxied_hubs(root)
+    tablets = [start_proxied_device(root, f"tablet-{index}", [hub], site="north") for index in range(2)]
     nodes, shelves = [hub, *tablets], {f"item-{index}": 10000 for index in range(300)}
     events, deferred, elapsed_seconds = {item: [] for item in shelves}, [], 0
-    write_confirmed(hub, *(build_movement("receive", 10000, item=item) for item in shelves))
+    hub.confirm_operations(*(build_movement("receive", 10000, item=item) for item in shelves))
 
     def write_operation(node, item, operation):
-        code, body = node.write_operations([operation])
+        code, body = node.send_operations([operation])
         events[item].append(f"{elapsed_seconds // STEP_SECONDS} {node.name} {code} {operation} shelf={shelves[item]}")
         return body["items"][0]["id"] if code == 200 else None
 
@@ -60,13 +69,13 @@ def check_shelves(root):
         time.sleep(0.3)
 
     def wait_for_reconciliation(*nodes):
-        wait_until_synchronized(*nodes)
+        wait_until_synchronized(nodes)
         time.sleep(12)
-        wait_until_synchronized(*nodes)
+        wait_until_synchronized(nodes)
 
     for _ in range(3):
         run_step()
-    wait_until_synchronized(*nodes)
+    wait_until_synchronized(nodes)
     back_up_hub(hub, root / "backup")
     disconnect_device(tablets[0])
     for _ in range(5):
@@ -74,7 +83,7 @@ def check_shelves(root):
     tablets[0].set_connected(True)
     wait_for_reconciliation(*nodes)
     run_step()
-    wait_until_synchronized(*nodes)
+    wait_until_synchronized(nodes)
     for tablet in tablets:
         disconnect_device(tablet)
     if not IS_CONTROL:
@@ -96,9 +105,9 @@ def check_shelves(root):
     run_step([hub])
     run_step([hub], is_last=True)
     wait_for_reconciliation(hub)
-    conflicts = hub.list_items("/v1/conflicts?view=confirmed")
+    conflicts = hub.list_items("/v1/conflicts?view=confirmed", limit=10000)
     open_items = {line["item"] for conflict in conflicts for line in conflict["goods"]}
-    rows = [row for row in hub.list_items("/v1/stock?view=confirmed") if not row.get("needs_recount")]
+    rows = [row for row in hub.list_items("/v1/stock?view=confirmed", limit=10000) if not row.get("needs_recount")]
     print(f"unflagged_count={len(rows)} conflict_count={len(conflicts)}")
     return [
         "\n  ".join([f"{row} for a shelf of {shelves[row['item']]}", *events[row["item"]]])

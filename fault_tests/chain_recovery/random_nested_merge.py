@@ -5,9 +5,15 @@ which tablets prune, and when each node follows. Each write must count once, and
 """
 
 import argparse
+import json
 import random
+import signal
 
-from fault_tests.harness.fleet_support import *
+from fault_tests.harness.aging import extend_chain, prune_history
+from fault_tests.harness.deployment import restart_node
+from fault_tests.harness.mesh import run_mesh_scenario
+from fault_tests.harness.recovery import export_bundle, take_over
+from fault_tests.harness.waiting import poll_until
 
 parser = argparse.ArgumentParser()
 parser.add_argument("--seed", type=int, default=1)
@@ -20,14 +26,14 @@ def check_merges(cluster):
     laptop, sides, items, violations = cluster.create_node("laptop"), list(zip(hubs, tablets)), [], []
     roles = dict.fromkeys([*tablets, laptop], ("writer",)) | dict.fromkeys(hubs[1:], ("writer", "admin"))
     cluster.start_database(hubs[0], roles)
-    laptop.stop_process()
+    laptop.stop_process(signal.SIGKILL)
     is_nested, follows_early, merges_later = (RANDOM.random() < 0.6 for _ in range(3))
     pruned_indexes = [index for index in (1, 2) if RANDOM.random() < 0.6]
     print(f"{is_nested=} {follows_early=} {merges_later=} {pruned_indexes=}", flush=True)
 
-    def write_item(node, query="?wait=confirmed"):
+    def write_item(node, wait="confirmed"):
         items.append(f"item-{len(items)}")
-        node.write_operation({"type": "stock.receive", "site": "depot", "item": items[-1], "quantity": 1}, query)
+        node.write_operation({"type": "stock.receive", "site": "depot", "item": items[-1], "quantity": 1}, wait=wait)
 
     def run_command(node, *arguments):
         result = node.run_command(*map(str, arguments), "--yes", check=False)
@@ -36,7 +42,7 @@ def check_merges(cluster):
             violations.append(f"{arguments[:2]} failed on {node}: {result.stderr}")
 
     def follow_chain(node, hub, *flags):
-        node.stop_process(signal.SIGTERM)
+        node.stop_process()
         run_command(node, "recover", "follow", "--peer", f"127.0.0.1:{hub.peer_port}", *flags)
 
     for index in range(3):
@@ -61,9 +67,9 @@ def check_merges(cluster):
         hub.set_roles(laptop, "writer", "admin")
         write_item(tablet)
         cluster.network.partition_nodes([tablet], [hub])
-        write_item(tablet, "")
+        write_item(tablet, wait=None)
         paths[tablet] = export_bundle(tablet)
-    hubs[2].stop_process(signal.SIGTERM)
+    hubs[2].stop_process()
     if is_nested:
         run_command(hubs[1], "recover", "choose-chain", paths[hubs[2]], paths[tablets[2]])
         if follows_early:
@@ -75,7 +81,7 @@ def check_merges(cluster):
         paths[hubs[1]] = export_bundle(hubs[1])
     else:
         run_command(hubs[0], "recover", "choose-chain", paths[hubs[2]], paths[tablets[2]])
-    hubs[1].stop_process(signal.SIGTERM)
+    hubs[1].stop_process()
     if merges_later:
         # A device refuses to follow a chain that lacks entries which it has pruned.
         if 1 in pruned_indexes:
@@ -95,13 +101,13 @@ def check_merges(cluster):
     for node in hubs + tablets:
         write_item(node)
     for item in items:
-        if (row := get_stock_row(hubs[0], "depot", item))["quantity"] != 1:
+        if (row := hubs[0].get_stock_row("depot", item))["quantity"] != 1:
             violations.append(f"{item} has the row {row}")
-    if (member := hubs[0].get_members()["laptop"])["roles"] != ["reader"]:
+    if (member := hubs[0].get_members(view="confirmed")["laptop"])["roles"] != ["reader"]:
         violations.append(f"the demoted laptop is {member}")
-    if not poll_until(lambda: len({json.dumps(node.get_json("/v1/digest")) for node in hubs + tablets}) == 1, 20):
+    if not poll_until(lambda: len({json.dumps(node.get_body("/v1/digest")) for node in hubs + tablets}) == 1, 20):
         violations.append("the digests differ")
     return violations
 
 
-run_scenario(check_merges)
+run_mesh_scenario(check_merges)

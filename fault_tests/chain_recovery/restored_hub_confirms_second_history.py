@@ -5,15 +5,23 @@ power. The copy is put back as `rsync -a --delete` does. That is repeated in up 
 checkpoint whose sync was in progress. With --control, the hub is idle during the copy.
 """
 
-from fault_tests.harness.disks_support import *
+import signal
+import threading
+import time
+
+from fault_tests.harness.damage import copy_running_directory, synchronize_directory, write_until_stopped
+from fault_tests.harness.deployment import start_proxied_hubs
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.scenario import run_scenario
+from fault_tests.harness.waiting import poll_until
 
 ISSUE = {"type": "stock.issue", "site": "north", "item": "insulin", "quantity": 100}
 
 
 def check_restore(root):
-    (hub,) = start_hubs(root)
+    (hub,) = start_proxied_hubs(root)
     hub.stop_process().start_process().wait_until_ready()
-    write_confirmed(hub, {**ISSUE, "type": "stock.receive"})
+    hub.confirm_operations({**ISSUE, "type": "stock.receive"})
     stop_event = threading.Event()
     writers = [
         threading.Thread(target=write_until_stopped, args=(hub, stop_event)) for _ in range(0 if IS_CONTROL else 4)
@@ -25,7 +33,7 @@ def check_restore(root):
     stop_event.set()
     for writer in writers:
         writer.join()
-    (first_receipt,) = write_confirmed(hub, ISSUE)
+    (first_receipt,) = hub.confirm_operations(ISSUE)
     hub.reboot_machine(signal.SIGKILL)
     time.sleep(0.2)
     synchronize_directory(root / "backup", hub.directory)
@@ -35,7 +43,7 @@ def check_restore(root):
     if hub.get_status()["quorum"]:
         violations.append(
             f"the last 100 units were issued as {first_receipt}, and without trust-disk again as "
-            f"{write_confirmed(hub, ISSUE)[0]}; {hub.describe_status()}"
+            f"{hub.confirm_operations(ISSUE)[0]}; {hub.describe_status()}"
         )
     hub.stop_process()
     return violations

@@ -5,22 +5,33 @@ hubs followed it. The operator runs each command that a status names. With --con
 With --three-hubs, a third hub is damaged too. With --lost-dependency, a write of a hub also needs a waiver.
 """
 
-from fault_tests.harness.operators_support import *
+import re
+import sys
+
+from fault_tests.harness.aging import add_checkpoints, put_rows
+from fault_tests.harness.damage import find_checkpoint_offset
+from fault_tests.harness.deployment import start_proxied_device, start_proxied_hubs, wait_for_automatic_writes
+from fault_tests.harness.operations import build_movement
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.recovery import resume_hubs
+from fault_tests.harness.scenario import run_scenario
+from fault_tests.harness.volume import flip_bit
+from fault_tests.harness.waiting import wait_until
 
 
 def is_write_confirmed(hub):
-    code, body = hub.write_operations([build_movement("receive", 1)], "wait=confirmed&timeout_ms=5000")
+    code, body = hub.send_operations([build_movement("receive", 1)], wait="confirmed", timeout_ms=5000)
     return code == 200 and body["items"][0]["status"] == "confirmed"
 
 
 def write_after_tentative_entry(hubs, device):
     for hub in hubs[1:]:
         hub.stop_process()
-    code, body = device.write_operations([build_movement("receive", 1)])
+    code, body = device.send_operations([build_movement("receive", 1)])
     if code != 200:
         raise RuntimeError(f"the device's write returned {code}: {body}")
-    wait_until(lambda: "status" in get_receipt(hubs[0], body["items"][0]["id"]), "the upload")
-    write_tentative(hubs[0], build_movement("receive", 1))
+    wait_until(lambda: "status" in hubs[0].find_receipt(body["items"][0]["id"]), "the upload")
+    hubs[0].write_operations([build_movement("receive", 1)])
     for hub in hubs[1:]:
         hub.start_process()
     for hub in hubs:
@@ -28,8 +39,8 @@ def write_after_tentative_entry(hubs, device):
 
 
 def check_damage(root):
-    hubs = start_hubs(root, 3 if "--three-hubs" in sys.argv else 2)
-    device = start_device(root, "tablet", hubs)
+    hubs = start_proxied_hubs(root, 3 if "--three-hubs" in sys.argv else 2)
+    device = start_proxied_device(root, "tablet", hubs)
     for hub in hubs:
         add_checkpoints(hub, 3)
     wait_for_automatic_writes(*hubs, device)
@@ -44,7 +55,7 @@ def check_damage(root):
     for batch_index in range(100):
         if not any(path.exists() for path in wal_paths):
             break
-        device.put_rows(f"other/{batch_index}", 500, 1000)
+        put_rows(device, f"other/{batch_index}", 500, value_bytes=1000)
     else:
         raise RuntimeError("the hubs have not compacted their write-ahead logs")
     for node in device, *hubs:

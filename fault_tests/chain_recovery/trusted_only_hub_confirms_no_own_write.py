@@ -5,16 +5,25 @@ the hub followed it. The operator runs `trust-disk`, `storage acknowledge-loss`,
 restarts the hub. With --control, the lost checkpoints have no write of the hub.
 """
 
-from fault_tests.harness.storage_support import *
+import re
+
+from fault_tests.harness.aging import add_checkpoints, put_rows
+from fault_tests.harness.damage import find_checkpoint_offset
+from fault_tests.harness.deployment import start_proxied_hubs, start_site_device
+from fault_tests.harness.operations import build_movement
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.scenario import run_scenario
+from fault_tests.harness.volume import flip_bit
+from fault_tests.harness.waiting import poll_until, wait_until
 
 
 def is_write_confirmed(hub):
-    path = f"/v1/operations/{write_tentative(hub, build_movement('receive', 1))['id']}"
+    path = f"/v1/operations/{hub.write_operations([build_movement('receive', 1)])[-1]['id']}"
     return poll_until(lambda: hub.send_request("GET", path)[1].get("status") == "confirmed", 30)
 
 
 def check_damage(root):
-    (hub,) = start_hubs(root)
+    (hub,) = start_proxied_hubs(root)
     device = start_site_device(root, "tablet", hub)
     add_checkpoints(hub, 3)
     history_path = max((hub.data_directory / "history").glob("*.active"))
@@ -25,7 +34,7 @@ def check_damage(root):
     for batch_index in range(100):
         if not any(path.exists() for path in wal_paths):
             break
-        device.put_rows(f"other/{batch_index}", 500, 1000)
+        put_rows(device, f"other/{batch_index}", 500, value_bytes=1000)
     else:
         raise RuntimeError("the hub has not compacted its write-ahead log")
     device.stop_process()

@@ -4,12 +4,16 @@ A clerk counts on the only hub while its clock is 3 hours behind. That clock is 
 second hub is added. The tablet enters an issue that preceded the count by an hour. With --control, no hub is added.
 """
 
-from fault_tests.harness.trucks_support import *
+from fault_tests.harness.clock_fleet import run_clock_scenario
+from fault_tests.harness.clocks import DAY_SECONDS, HOUR_SECONDS, format_time
+from fault_tests.harness.operations import build_stock
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.waiting import RECONCILE_SECONDS, wait_until
 
 
 def add_hub(fleet):
     hub = fleet.create_node("hub-1")
-    hub.initialize("--database", fleet.hub.database_id, f"--peer=hub=127.0.0.1:{fleet.hub.peer_port}")
+    hub.initialize(fleet.hub, f"--peer=hub=127.0.0.1:{fleet.hub.peer_port}")
     arguments = ["member", "add", hub.public_key, "--name", hub.name, "--role=writer"]
     fleet.hub.run_command(*arguments)
     hub.start_process()
@@ -20,14 +24,14 @@ def add_hub(fleet):
 def run_test(fleet):
     hub, tablet = fleet.hub, fleet.add_device("tablet")
     hub.write_confirmed(build_stock("receive", "north", "rice", 100))
-    fleet.advance_time(DAY)
-    hub.restart_process(-3 * HOUR)
+    fleet.advance_time(DAY_SECONDS)
+    hub.restart_process(-3 * HOUR_SECONDS)
     fleet.connect(tablet)
     issued_at = format_time(fleet.read_time())
-    fleet.advance_time(HOUR)
+    fleet.advance_time(HOUR_SECONDS)
     hub.write_count("north", "rice", 70)
     fleet.connect(tablet)
-    fleet.advance_time(HOUR)
+    fleet.advance_time(HOUR_SECONDS)
     hub.restart_process(0)
     fleet.connect(tablet)
     if not IS_CONTROL:
@@ -35,7 +39,7 @@ def run_test(fleet):
     fleet.connect(tablet)
     tablet.write_operation(build_stock("issue", "north", "rice", 30, occurred_at=issued_at))
     fleet.connect(tablet, idle_seconds=RECONCILE_SECONDS)
-    fleet.check_stock_row("north", "rice", 70)
+    fleet.check_stock("north", "rice", 70)
 
 
-run_scenario(run_test)
+run_clock_scenario(run_test)

@@ -5,7 +5,14 @@ because 30 have just been issued. The other records those as two issues 9 minute
 much from the start.
 """
 
-from fault_tests.harness.upgrades_support import *
+import time
+
+from fault_tests.harness.clocks import advance_clocks
+from fault_tests.harness.fleet import run_fleet_scenario
+from fault_tests.harness.operations import build_stock
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.scenario import check_condition
+from fault_tests.harness.waiting import PLANNING_SECONDS, wait_until
 
 ABSENCE_SECONDS, LOST_SECONDS = 30 * 86400, 259
 
@@ -30,7 +37,7 @@ def run_test(fleet):
         relay.write_operation(build_stock("issue", "north", "rice", quantity))
     fleet.connect(relay, slow_tablet, idle_seconds=12)  # A reconcile starts after 5 s.
     row = hub.get_stock_row("north", "rice")
-    fleet.check_condition(row["quantity"] == 70 or row.get("needs_recount"), f"the shelf has 70, and the row is {row}")
+    check_condition(row["quantity"] == 70 or row.get("needs_recount"), f"the shelf has 70, and the row is {row}")
 
 
-run_scenario(run_test)
+run_fleet_scenario(run_test)

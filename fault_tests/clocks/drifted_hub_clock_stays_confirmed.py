@@ -8,7 +8,10 @@ with the fast clock. With --control, that clock is 302 s fast from before its no
 import json
 import time
 
-from fault_tests.harness.aged_support import IS_CONTROL, advance_clocks, get_stock_row, run_scenario, wait_until
+from fault_tests.harness.clocks import advance_clocks
+from fault_tests.harness.mesh import run_mesh_scenario
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.waiting import wait_until
 
 DAY_SECONDS, DAY_COUNT, GAINED_SECONDS = 86400, 70, 302
 
@@ -40,13 +43,13 @@ def check_flag(cluster):
         raise RuntimeError(f"the last offsets of {fast_hub} are not -{GAINED_SECONDS} s: {list_offsets_ms(fast_hub)}")
 
     row = {"site": "depot", "item": "insulin"}
-    first.write_operation({"type": "stock.receive", **row, "quantity": 100}, "?wait=confirmed")
-    first.write_operation({"type": "stock.count", **row, "counted": 70}, "?wait=confirmed")
+    first.write_operation({"type": "stock.receive", **row, "quantity": 100}, wait="confirmed")
+    first.write_operation({"type": "stock.count", **row, "counted": 70}, wait="confirmed")
     cluster.wait_until_synchronized(first, hubs)
     advance_clocks(hubs, 540)
-    fast_hub.write_operation({"type": "stock.issue", **row, "quantity": 30}, "?wait=confirmed")
+    fast_hub.write_operation({"type": "stock.issue", **row, "quantity": 30}, wait="confirmed")
     time.sleep(12)  # A reconcile starts after 5 s.
-    result = get_stock_row(first, "depot", "insulin")
+    result = first.get_stock_row("depot", "insulin")
     print(result, "offsets in ms:", list_offsets_ms(fast_hub))
     return (
         []
@@ -55,4 +58,4 @@ def check_flag(cluster):
     )
 
 
-run_scenario(check_flag)
+run_mesh_scenario(check_flag)

@@ -5,13 +5,20 @@ is 400 days ahead, and connected. With --control, the first restarts without a r
 Only --fast checks the second.
 """
 
-from fault_tests.harness.trucks_support import *
+import sys
+
+from fault_tests.harness.clock_fleet import run_clock_scenario
+from fault_tests.harness.clocks import DAY_SECONDS
+from fault_tests.harness.operations import build_stock
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.scenario import check_condition
+from fault_tests.harness.stock import receive_lot
 
 
 def run_test(fleet):
     receive_lot(fleet, "expired", -30)
     receive_lot(fleet, "usable", 300)
-    fleet.initial_clock_errors = {"slow": -400 * DAY, "fast": 0 if IS_CONTROL else 400 * DAY}
+    fleet.initial_clock_errors = {"slow": -400 * DAY_SECONDS, "fast": 0 if IS_CONTROL else 400 * DAY_SECONDS}
     slow, fast = fleet.add_device("slow"), fleet.add_device("fast")
     fleet.connect(slow, fast, idle_seconds=4)
     issue = build_stock("issue", "north", "insulin", 1, lot="expired")
@@ -20,10 +27,10 @@ def run_test(fleet):
     fleet.disconnect(slow)
     slow.restart_process(is_reboot=not IS_CONTROL)
     receipt = slow.try_operation(issue)
-    fleet.check_condition(not receipt, f"the issue of the expired lot gives {receipt}")
+    check_condition(not receipt, f"the issue of the expired lot gives {receipt}")
     if "--fast" in sys.argv:
         receipt = fast.try_operation({**issue, "lot": "usable"})
-        fleet.check_condition(receipt, f"the issue of the usable lot gives {receipt}")
+        check_condition(receipt, f"the issue of the usable lot gives {receipt}")
 
 
-run_scenario(run_test)
+run_clock_scenario(run_test)

@@ -5,7 +5,14 @@ as writers. The operator then sets that clock and restarts every hub, so all thr
 expired 30 days ago. `--control` gives the first hub a right clock from the start.
 """
 
-from fault_tests.harness.reports_support import *
+import time
+
+from fault_tests.harness.clocks import DAY_SECONDS, format_time, restart_with_clock_offset
+from fault_tests.harness.fleet import run_fleet_scenario
+from fault_tests.harness.operations import build_stock
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.scenario import check_condition
+from fault_tests.harness.waiting import wait_until
 
 
 def run_test(fleet):
@@ -26,7 +33,7 @@ def run_test(fleet):
         status, node_time = hub.get_json("/v1/status"), hub.get_json("/v1/stocktake-sheet", site="camp")["time"]
         print(hub.name, node_time, [status[field] for field in ("problems", "notices", "warnings")])
         receipt = hub.try_operation(build_stock("issue", "camp", "insulin", 1, lot="old"))
-        fleet.check_condition(not receipt, f"{hub.name}: issue of a lot that expired on {expires_on}: {receipt}")
+        check_condition(not receipt, f"{hub.name}: issue of a lot that expired on {expires_on}: {receipt}")
 
 
-run_scenario(run_test)
+run_fleet_scenario(run_test)

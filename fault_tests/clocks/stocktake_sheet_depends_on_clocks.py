@@ -5,15 +5,22 @@ Case 2: the tablet, 2 days ahead, saves a count. The hub then prints a sheet, re
 The control leaves the tablet's clock right.
 """
 
-from fault_tests.harness.connectors_support import *
+import time
+
+from fault_tests.harness.api import wait_for_convergence
+from fault_tests.harness.deployment import add_device, start_hub
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.scenario import run_scenario
+from fault_tests.harness.stock import get_stock
+from fault_tests.harness.tables import fill_sheet
 
 
-def run_test(root, is_control):
+def run_test(root):
     hub = start_hub(root)
     tablet = add_device(root, hub, "tablet")
 
     def set_clock_offset(offset_seconds):
-        if tablet.send_request("PUT", "/v1/clock", {"offset_seconds": 0 if is_control else offset_seconds})[0] >= 300:
+        if tablet.send_request("PUT", "/v1/clock", {"offset_seconds": 0 if IS_CONTROL else offset_seconds})[0] >= 300:
             raise RuntimeError("PUT /v1/clock failed")
 
     def import_sheet(sheet):

@@ -2,33 +2,28 @@
 
 import time
 
-from fault_tests.harness.files_support import (
-    add_device,
-    convert_to_table,
-    read_stocktake_sheet,
-    run_scenario,
-    start_hub,
-    wait_until_merged,
-    write_csv,
-)
+from fault_tests.harness.deployment import enrol_device, start_hub, wait_until_merged
+from fault_tests.harness.options import IS_CONTROL, load_input
+from fault_tests.harness.scenario import run_scenario
+from fault_tests.harness.tables import convert_to_table, read_stocktake_sheet, write_csv
 
 DEFAULT_INPUT = {"quantity": 100, "counted": 90, "clock_offset_seconds": -300}
 RECONCILE_DELAY_SECONDS = 12
 
 
-def run_test(root, test_input, is_control):
+def run_test(root, test_input):
     hub = start_hub(root)
     hub.write_operation(
         {"type": "stock.receive", "site": "camp", "item": "rice", "quantity": test_input["quantity"]}, wait="confirmed"
     )
-    tablet = add_device(root, hub, "camp").start_process(
-        f"--clock-offset-seconds={0 if is_control else test_input['clock_offset_seconds']}"
+    tablet = enrol_device(root, hub, "camp").start_process(
+        f"--clock-offset-seconds={0 if IS_CONTROL else test_input['clock_offset_seconds']}"
     )
     wait_until_merged(hub, tablet)
     [record] = read_stocktake_sheet(hub, "camp")
     path = write_csv(root / "sheet.csv", convert_to_table([{**record, "counted": test_input["counted"]}]))
     time.sleep(2)
-    if tablet.run_command("stocktake", "import", path, "--confirm", check=is_control).returncode == 1:
+    if tablet.run_command("stocktake", "import", path, "--confirm", check=IS_CONTROL).returncode == 1:
         return []
     wait_until_merged(hub, tablet)
     tablet.run_command("stocktake", "import", path, "--confirm", check=False)
@@ -41,4 +36,4 @@ def run_test(root, test_input, is_control):
     return []
 
 
-run_scenario(run_test, DEFAULT_INPUT)
+run_scenario(run_test, load_input(DEFAULT_INPUT))

@@ -3,7 +3,14 @@
 One hub of three is 400 days ahead while it issues 30, and is connected to the others. `--control` leaves its clock right.
 """
 
-from fault_tests.harness.reports_support import *
+import time
+
+from fault_tests.harness.clocks import DAY_SECONDS, add_hubs, format_time, restart_with_clock_offset
+from fault_tests.harness.fleet import run_fleet_scenario
+from fault_tests.harness.operations import build_stock
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.scenario import check_condition
+from fault_tests.harness.waiting import wait_until
 
 
 def run_test(fleet):
@@ -16,8 +23,8 @@ def run_test(fleet):
     wrong_hub.write_confirmed(build_stock("issue", "north", "rice", 30))
     wait_until(lambda: hub.get_stock_row("north", "rice", view="confirmed")["quantity"] == 70, "the confirmed issue")
     period = {"from": format_time(time.time() - DAY_SECONDS), "to": format_time(time.time() + DAY_SECONDS)}
-    issued_quantity = sum(row["issued"] for row in hub.list_items("reports/period", site="north", **period))
-    fleet.check_condition(issued_quantity == 30, f"today's report has issued={issued_quantity}, expected 30")
+    issued_quantity = sum(row["issued"] for row in hub.list_items("/v1/reports/period", site="north", **period))
+    check_condition(issued_quantity == 30, f"today's report has issued={issued_quantity}, expected 30")
 
 
-run_scenario(run_test)
+run_fleet_scenario(run_test)

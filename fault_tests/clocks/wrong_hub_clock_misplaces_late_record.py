@@ -4,7 +4,11 @@ The tablet counts 100. An hour later 30 leave, which it records after another ho
 `--control` gives the hub a right clock. `--hub-offset-hours=-3` lets 30 leave an hour before the count instead.
 """
 
-from fault_tests.harness.reports_support import *
+from fault_tests.harness.clocks import DAY_SECONDS, HOUR_SECONDS, format_time, restart_with_clock_offset
+from fault_tests.harness.fleet import run_fleet_scenario
+from fault_tests.harness.operations import build_stock
+from fault_tests.harness.options import IS_CONTROL, get_option
+from fault_tests.harness.waiting import wait_until
 
 
 def run_test(fleet):
@@ -14,14 +18,14 @@ def run_test(fleet):
     tablet = fleet.add_device("tablet")
     fleet.connect(tablet)
     tablet.write_confirmed(build_stock("receive", "camp", "rice", 100))
-    advance_clocks(fleet, DAY_SECONDS)
+    fleet.advance_time(DAY_SECONDS)
     is_after_count = offset_seconds > 0
-    occurred_at = format_time(get_true_time(fleet) + (HOUR_SECONDS if is_after_count else -HOUR_SECONDS))
+    occurred_at = format_time(fleet.read_time() + (HOUR_SECONDS if is_after_count else -HOUR_SECONDS))
     tablet.write_confirmed(build_stock("count", "camp", "rice", 100 if is_after_count else 70, observed_quantity=100))
-    advance_clocks(fleet, 2 * HOUR_SECONDS)
+    fleet.advance_time(2 * HOUR_SECONDS)
     if tablet.try_operation(build_stock("issue", "camp", "rice", 30, occurred_at=occurred_at)):
         fleet.connect(tablet, idle_seconds=0)
-        check_stock(fleet, "camp", "rice", 70)
+        fleet.check_reconciled_stock("camp", "rice", 70)
 
 
-run_scenario(run_test)
+run_fleet_scenario(run_test)

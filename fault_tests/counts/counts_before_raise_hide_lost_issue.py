@@ -4,7 +4,16 @@ Under rules 5, a tablet issues 5 under a client key, and is wiped before it sync
 next one none. The rules are raised, the tablet returns, and its client retries. With --control, the raise precedes the counts.
 """
 
-from fault_tests.harness.upgrades_support import *
+import shutil
+import signal
+
+from fault_tests.harness.clocks import advance_clocks
+from fault_tests.harness.fleet import run_fleet_scenario
+from fault_tests.harness.operations import build_stock
+from fault_tests.harness.options import IS_CONTROL, OLD_BINARIES
+from fault_tests.harness.scenario import check_condition
+from fault_tests.harness.upgrades import upgrade_node
+from fault_tests.harness.waiting import PLANNING_SECONDS, wait_until
 
 
 def raise_rules(hub):
@@ -20,7 +29,7 @@ def run_test(fleet):
     fleet.connect(tablet, idle_seconds=0)
     fleet.disconnect(tablet)
     request = "POST", "/v1/operations", build_stock("issue", "north", "rice", 5), {"Idempotency-Key": "issue-1"}
-    tablet.send_request(*request)
+    tablet.call_api(*request)
     tablet.stop_process(signal.SIGKILL)
     shutil.rmtree(tablet.directory / "data")
     if IS_CONTROL:
@@ -33,10 +42,10 @@ def run_test(fleet):
     advance_clocks([tablet], 2 * 3600)
     fleet.connect(tablet)
     advance_clocks([hub, tablet], 3600)
-    tablet.send_request(*request)
+    tablet.call_api(*request)
     fleet.connect(tablet, idle_seconds=PLANNING_SECONDS)
     row = hub.get_stock_row("north", "rice")
-    fleet.check_condition(row["quantity"] == 95 or row.get("needs_recount"), f"the shelf has 95, and the row is {row}")
+    check_condition(row["quantity"] == 95 or row.get("needs_recount"), f"the shelf has 95, and the row is {row}")
 
 
-run_scenario(run_test, OLD_BINARY)
+run_fleet_scenario(run_test, OLD_BINARIES["0.3.0"])

@@ -4,20 +4,26 @@ A paper count finds 100, and 30 are issued the next day. Two periods later, the 
 `--counted-at`. `--control` leaves out those periods.
 """
 
-from fault_tests.harness.goods_support import *
+import time
+
+from fault_tests.harness.aging import advance_periods
+from fault_tests.harness.clocks import DAY_SECONDS, format_time
+from fault_tests.harness.fleet import run_fleet_scenario
+from fault_tests.harness.operations import build_stock
+from fault_tests.harness.options import IS_CONTROL
 
 
 def run_test(fleet):
     hub = fleet.hub
-    hub.send_request("PUT", "/v1/periods", {"period_entries": 1000})
+    hub.call_api("PUT", "/v1/periods", {"period_entries": 1000})
     hub.write_operation(build_stock("receive", "camp", "rice", 100))
-    fleet.advance_clocks(DAY_SECONDS)
-    count_time = fleet.get_time()
-    fleet.advance_clocks(DAY_SECONDS)
+    fleet.advance_time(DAY_SECONDS)
+    count_time = fleet.read_time()
+    fleet.advance_time(DAY_SECONDS)
     hub.write_operation(build_stock("issue", "camp", "rice", 30))
     if not IS_CONTROL:
-        fleet.end_periods(2)
-    fleet.advance_clocks(14 * DAY_SECONDS)
+        advance_periods(fleet.hub, 2, batches_per_period=4)
+    fleet.advance_time(14 * DAY_SECONDS)
     path = fleet.root / "count.csv"
     path.write_text("item,lot,counted\nrice,,100\n")
     result = hub.run_command(
@@ -36,7 +42,7 @@ def run_test(fleet):
         raise RuntimeError(f"kumo stocktake import exited with {result.returncode}")
     # A reconcile starts 5 s after a flag.
     time.sleep(8)
-    fleet.check_stock("camp", "rice", 70)
+    fleet.check_stock("camp", "rice", 70, accepts_early_receipt=True)
 
 
-run_scenario(run_test)
+run_fleet_scenario(run_test)

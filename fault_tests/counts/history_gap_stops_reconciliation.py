@@ -5,17 +5,13 @@ The only hub loses its data, and regains the view from a tablet that has pruned 
 """
 
 import shutil
+import signal
 
-from fault_tests.harness.aged_support import (
-    IS_CONTROL,
-    advance_clocks,
-    get_stock_row,
-    poll_until,
-    run_scenario,
-    wait_until,
-    wait_until_confirmed,
-    write_filler_entries,
-)
+from fault_tests.harness.aging import write_filler_entries
+from fault_tests.harness.clocks import advance_clocks
+from fault_tests.harness.mesh import run_mesh_scenario
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.waiting import poll_until, wait_until
 
 
 def check_reconciliation(cluster):
@@ -31,7 +27,7 @@ def check_reconciliation(cluster):
     cluster.wait_until_synchronized(hub, [first, second])
     length = hub.get_status()["confirmed_length"]
 
-    hub.stop_process()
+    hub.stop_process(signal.SIGKILL)
     shutil.rmtree(hub.directory / "data")
     hub.start_process()
     wait_until(lambda: (hub.get_status()["confirmed_length"] or 0) >= length, "the view on the wiped hub", 90)
@@ -44,18 +40,18 @@ def check_reconciliation(cluster):
     cluster.wait_until_synchronized(hub, [first, second])
 
     row = {"site": "east", "item": "rice"}
-    hub.write_operation({"type": "stock.receive", **row, "quantity": 100}, "?wait=confirmed")
+    hub.write_operation({"type": "stock.receive", **row, "quantity": 100}, wait="confirmed")
     cluster.wait_until_synchronized(hub, [first, second])
     cluster.network.partition_nodes([first], cluster.nodes)
     issue_id = first.write_operation({"type": "stock.issue", **row, "quantity": 30})["id"]
     advance_clocks(cluster.nodes, 3600)
-    second.write_operation({"type": "stock.count", **row, "counted": 70}, "?wait=confirmed")
+    second.write_operation({"type": "stock.count", **row, "counted": 70}, wait="confirmed")
     cluster.network.heal_partitions()
-    wait_until_confirmed(hub, issue_id)
+    hub.wait_until_confirmed(issue_id)
 
     violations = []
-    if not poll_until(lambda: get_stock_row(hub, "east", "rice")["quantity"] == 70, 70):
-        violations.append(f"the row is not reconciled after 70 s; expected 70: {get_stock_row(hub, 'east', 'rice')}")
+    if not poll_until(lambda: hub.get_stock_row("east", "rice")["quantity"] == 70, 70):
+        violations.append(f"the row is not reconciled after 70 s; expected 70: {hub.get_stock_row('east', 'rice')}")
     # A right answer may also be a 410 `pruned`, but no advice to retry.
     status_code, response = hub.send_request("GET", "/v1/stock-card?site=east&item=rice", timeout=100)
     if status_code not in (200, 410):
@@ -63,4 +59,4 @@ def check_reconciliation(cluster):
     return violations
 
 
-run_scenario(check_reconciliation)
+run_mesh_scenario(check_reconciliation)

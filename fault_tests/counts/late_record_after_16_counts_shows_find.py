@@ -4,32 +4,36 @@
 `--control` enters it after 16.
 """
 
-from fault_tests.harness.goods_support import *
+from fault_tests.harness.clocks import DAY_SECONDS, HOUR_SECONDS, format_time
+from fault_tests.harness.fleet import run_fleet_scenario
+from fault_tests.harness.operations import build_stock
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.scenario import check_condition
 
 
 def run_test(fleet):
     hub = fleet.hub
     hub.write_operation(build_stock("receive", "camp", "rice", 100))
-    fleet.advance_clocks(HOUR_SECONDS)
-    issue_time = fleet.get_time()
+    fleet.advance_time(HOUR_SECONDS)
+    issue_time = fleet.read_time()
     for _ in range(16 if IS_CONTROL else 20):
-        fleet.advance_clocks(DAY_SECONDS)
-        hub.write_count("camp", "rice", 70)
+        fleet.advance_time(DAY_SECONDS)
+        hub.write_count("camp", "rice", 70, lists_emptied=False)
     hub.write_operation(build_stock("issue", "camp", "rice", 30, occurred_at=format_time(issue_time)))
-    fleet.check_stock("camp", "rice", 70)
+    fleet.check_stock("camp", "rice", 70, accepts_early_receipt=True)
     variances = [
         line["change"]
-        for line in hub.list_items("stock-card", site="camp", item="rice")
+        for line in hub.list_items("/v1/stock-card", site="camp", item="rice")
         if line["type"] == "stock.count"
     ]
-    fleet.check_condition(not any(variances), f"variances: {variances}, expected 0 each")
+    check_condition(not any(variances), f"variances: {variances}, expected 0 each")
     [row] = hub.list_items(
-        "reports/period",
+        "/v1/reports/period",
         site="camp",
         to=format_time(issue_time + 2.5 * DAY_SECONDS),
         **{"from": format_time(issue_time - DAY_SECONDS)},
     )
-    fleet.check_condition(row["closing"] == 70, f"closing after the second count is {row['closing']}, expected 70")
+    check_condition(row["closing"] == 70, f"closing after the second count is {row['closing']}, expected 70")
 
 
-run_scenario(run_test)
+run_fleet_scenario(run_test)

@@ -7,7 +7,10 @@ In the control, the import precedes both movements. A refusal with nothing saved
 
 import time
 
-from fault_tests.harness.rollout_support import DAY, IS_CONTROL, run_script, wait_until
+from fault_tests.harness.clocks import DAY_SECONDS
+from fault_tests.harness.hosts import run_hosts_scenario
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.waiting import poll_until
 
 
 def check_promise(network):
@@ -18,16 +21,16 @@ def check_promise(network):
     time.sleep(3)
     sites[0].set_uplink(False)
     if IS_CONTROL:
-        hub.run("import", "stock", "stock.csv")
-    network.advance_time(DAY)
-    offline.write({"type": "stock.receive", "site": "camp-1", "item": "soap", "quantity": 50})
+        hub.run_command("import", "stock", "stock.csv")
+    network.advance_time(DAY_SECONDS)
+    offline.write_operation({"type": "stock.receive", "site": "camp-1", "item": "soap", "quantity": 50})
     paper_time = network.format_time()
-    network.advance_time(DAY)
+    network.advance_time(DAY_SECONDS)
     hub.wait_until_confirmed()
     if not IS_CONTROL:
-        hub.run("import", "stock", "stock.csv")
-    network.advance_time(DAY)
-    online.run("status", "--wait")
+        hub.run_command("import", "stock", "stock.csv")
+    network.advance_time(DAY_SECONDS)
+    online.run_command("status", "--wait")
     issue = {
         "type": "stock.issue",
         "site": "camp-2",
@@ -36,13 +39,18 @@ def check_promise(network):
         "completed": True,
         "occurred_at": paper_time,
     }
-    is_refused = "error" in online.write(issue, "--wait", check=False)
+    is_refused = "error" in online.write_operation(issue, "--wait", check=False)
     sites[0].set_uplink(True)
     offline.wait_until_confirmed()
     shelves = {"camp-1": 150} if is_refused else {"camp-1": 150, "camp-2": 70}
     time.sleep(10)
-    wait_until(lambda: not any(hub.get_stock_row(site, "soap").get("needs_recount") for site in shelves), 20)
-    print(hub.run("stock").stdout, hub.run("report").stdout)
+    poll_until(
+        lambda: not any(hub.get_stock_row(site, "soap").get("needs_recount") for site in shelves),
+        20,
+        interval=0.3,
+        ignore=(),
+    )
+    print(hub.run_command("stock").stdout, hub.run_command("report").stdout)
     rows = {site: hub.get_stock_row(site, "soap") for site in shelves}
     wrong = [
         f"{site} has {row['quantity']} instead of {shelves[site]}"
@@ -53,4 +61,4 @@ def check_promise(network):
         return ", and ".join(wrong) + ", with no flag and no conflict"
 
 
-run_script(check_promise)
+run_hosts_scenario(check_promise)

@@ -4,9 +4,17 @@ Clerks answer the console's question about the last count truthfully. Options: -
 --control omits the typos.
 """
 
-from fault_tests.harness.clerks_support import *
+import json
+import random
 
-STEP_SECONDS, MARGIN_SECONDS = 3 * MINUTE, 13 * MINUTE
+from fault_tests.harness.clock_fleet import run_clock_scenario
+from fault_tests.harness.clocks import MINUTE_SECONDS, format_time, parse_time
+from fault_tests.harness.operations import build_stock
+from fault_tests.harness.options import IS_CONTROL, get_option
+from fault_tests.harness.scenario import check_condition
+from fault_tests.harness.waiting import RECONCILE_SECONDS, RequestError
+
+STEP_SECONDS, MARGIN_SECONDS = 3 * MINUTE_SECONDS, 13 * MINUTE_SECONDS
 
 
 class Row:
@@ -40,7 +48,7 @@ class Row:
             node.get_form_row("north", self.item),
             quantity * (change // abs(change)),
         )
-        if now - moved_at > 9 * MINUTE or generator.random() < 0.15:
+        if now - moved_at > 9 * MINUTE_SECONDS or generator.random() < 0.15:
             operation["occurred_at"] = format_time(moved_at)
         elif "counted_at" in row:
             counted_at, (minimum, maximum) = parse_time(row["counted_at"]), row.get("included_changes") or (0, 0)
@@ -88,7 +96,7 @@ def run_test(fleet):
     generator, hub = random.Random(int(get_option("seed", 1))), fleet.hub
     tablets, step_count = [fleet.add_device(name) for name in ("A", "B")], int(get_option("steps", 14))
     rows = [Row(fleet, index, random.Random(generator.random())) for index in range(int(get_option("count", 1000)))]
-    hub.write_lines([build_stock("receive", "north", row.item, row.shelf_quantity) for row in rows])
+    hub.write_operations([build_stock("receive", "north", row.item, row.shelf_quantity) for row in rows])
     fleet.connect(*tablets, idle_seconds=0)
     for step in range(step_count + 13):
         fleet.disconnect(*tablets)
@@ -99,12 +107,15 @@ def run_test(fleet):
         fleet.connect(*linked, idle_seconds=RECONCILE_SECONDS if generator.random() < 0.15 else 0)
         print(f"{step}:{''.join(tablet.name for tablet in linked)}", end=" ")
     fleet.connect(*tablets, idle_seconds=RECONCILE_SECONDS)
-    stock, conflicts = {row["item"]: row for row in hub.list_items("stock")}, json.dumps(hub.list_items("conflicts"))
+    stock, conflicts = (
+        {row["item"]: row for row in hub.list_items("/v1/stock")},
+        json.dumps(hub.list_items("/v1/conflicts")),
+    )
     clear_rows = [row for row in rows if not stock[row.item].get("needs_recount") and f'"{row.item}"' not in conflicts]
     wrong_rows = [row for row in clear_rows if stock[row.item]["quantity"] != row.shelf_quantity]
     for row in sorted(wrong_rows, key=lambda row: len(row.log))[:5]:
         print(f"\nthe shelf has {row.shelf_quantity}; the row is {stock[row.item]}", *row.log, sep="\n  ")
-    fleet.check_condition(not wrong_rows, f"{len(wrong_rows)} of {len(clear_rows)} unflagged rows are wrong")
+    check_condition(not wrong_rows, f"{len(wrong_rows)} of {len(clear_rows)} unflagged rows are wrong")
 
 
-run_scenario(run_test)
+run_clock_scenario(run_test)

@@ -12,19 +12,47 @@ the exit code 1. The kinds `card`, `variance`, `report` and `residue` need revie
 """
 
 import collections
+import contextlib
 import heapq
 import itertools
+import json
+import random
 import re
+import shutil
+import signal
+import uuid
+from urllib.parse import urlencode
 
-from fault_tests.harness.trucks_support import *
+from fault_tests.harness.clock_fleet import run_clock_scenario
+from fault_tests.harness.clocks import DAY_SECONDS, HOUR_SECONDS, MINUTE_SECONDS, format_time, parse_time
+from fault_tests.harness.operations import build_batch, build_stock
+from fault_tests.harness.options import IS_CONTROL, get_option
+from fault_tests.harness.scenario import VIOLATIONS, check_condition
+from fault_tests.harness.waiting import RECONCILE_SECONDS, RequestError, wait_until
 
 SEED = int(get_option("seed", 1))
 FEATURES = get_option("features", "late,theft,mistakes,shipments,bundles").split(",")
 SITES = ("north", "south")
 STEP_COUNT = 24
-STEP_SECONDS = (40, 2 * MINUTE, 5 * MINUTE, 20 * MINUTE, HOUR, 3 * HOUR, 9 * HOUR)
+STEP_SECONDS = (
+    40,
+    2 * MINUTE_SECONDS,
+    5 * MINUTE_SECONDS,
+    20 * MINUTE_SECONDS,
+    HOUR_SECONDS,
+    3 * HOUR_SECONDS,
+    9 * HOUR_SECONDS,
+)
 if "dense" in FEATURES:
-    STEP_SECONDS = (20, MINUTE, 2 * MINUTE, 4 * MINUTE, 8 * MINUTE, 15 * MINUTE, HOUR)
+    STEP_SECONDS = (
+        20,
+        MINUTE_SECONDS,
+        2 * MINUTE_SECONDS,
+        4 * MINUTE_SECONDS,
+        8 * MINUTE_SECONDS,
+        15 * MINUTE_SECONDS,
+        HOUR_SECONDS,
+    )
 generator = random.Random(SEED)
 
 
@@ -54,7 +82,7 @@ class Run:
         ]
 
     def describe_time(self, seconds=None):
-        return f"{((seconds or self.fleet.read_time()) - self.started_at) / MINUTE:8.1f}"
+        return f"{((seconds or self.fleet.read_time()) - self.started_at) / MINUTE_SECONDS:8.1f}"
 
     def log_event(self, item, text):
         item.history.append((self.fleet.read_time(), text))
@@ -69,7 +97,7 @@ class Run:
     def advance_time(self, seconds):
         end = self.fleet.read_time() + seconds
         while any(task[2] and task[0] < end for task in self.tasks):
-            step = int(min(seconds, 3 * MINUTE))
+            step = int(min(seconds, 3 * MINUTE_SECONDS))
             self.run_tasks(lambda task, step=step: task[2] and task[0] < self.fleet.read_time() + step)
             self.fleet.advance_time(step)
             if (seconds := seconds - step) == 0:
@@ -88,13 +116,13 @@ class Run:
         """Returns the receipt, or the code of the refusal. A retry has the `key` of its first attempt."""
         query_text = f"{query} RETRY" if key else query
         if "wipes" in FEATURES and not key and generator.random() < 0.5:
-            key = node.send_request("POST", "/v1/idempotency-keys", operation)["key"]
+            key = node.call_api("POST", "/v1/idempotency-keys", operation)["key"]
         key = key or str(uuid.uuid4())
         fields = {name: value for name, value in operation.items() if name not in ("item", "instance")}
         if "occurred_at" in fields:
             fields["occurred_at"] = self.describe_time(parse_time(fields["occurred_at"])).strip()
         try:
-            result = node.send_request("POST", f"/v1/operations{query}", operation, {"Idempotency-Key": key})
+            result = node.call_api("POST", f"/v1/operations{query}", operation, {"Idempotency-Key": key})
             self.requests[node.name].append((item, node, operation, query, key))
             outcome = f"{result['id'][:4]}:{result['id'].split(':')[1]} {result.get('reason', '')}"
         except RequestError as error:
@@ -112,9 +140,9 @@ class Run:
         if "late" not in item.features or choice < 0.45:
             save_record({})
         elif choice < 0.65:
-            self.schedule_task(generator.uniform(1, 9) * MINUTE, lambda: save_record({}), has_deadline=True)
+            self.schedule_task(generator.uniform(1, 9) * MINUTE_SECONDS, lambda: save_record({}), has_deadline=True)
         else:
-            delay = generator.choice((5 * MINUTE, HOUR, 5 * HOUR, DAY))
+            delay = generator.choice((5 * MINUTE_SECONDS, HOUR_SECONDS, 5 * HOUR_SECONDS, DAY_SECONDS))
             self.schedule_task(delay, lambda: save_record(self.build_date(item, node, occurred_at)))
 
     def build_date(self, item, node, seconds):
@@ -128,7 +156,7 @@ class Run:
             if "before-count" in item.features and not set(FEATURES) & {"clocks", "hub-clocks"}:
                 sites = [operation["site"]] if "site" in operation and "lines" not in operation else []
                 times = [node.get_form_row(site, item.name).get("counted_at") for site in sites]
-                if any(times) and parse_time(times[0]) > moved_at + 10 * MINUTE:
+                if any(times) and parse_time(times[0]) > moved_at + 10 * MINUTE_SECONDS:
                     fields = {"before_count": sites}
                 elif any(times) and not fields and parse_time(times[0]) < moved_at - 2:
                     fields = {"before_count": []}
@@ -157,7 +185,7 @@ class Run:
         self.schedule_record(item, node, save_record)
 
     def schedule_decision(self, item, writer, operation):
-        deadline = self.fleet.read_time() + 10 * DAY
+        deadline = self.fleet.read_time() + 10 * DAY_SECONDS
 
         def save_decision():
             node = generator.choice([writer, *self.devices, self.fleet.hub])
@@ -165,13 +193,13 @@ class Run:
                 node.get_receipt(operation)
             except RequestError:
                 if "wipes" in FEATURES and self.fleet.read_time() < deadline:
-                    return self.schedule_task(HOUR, save_decision)
+                    return self.schedule_task(HOUR_SECONDS, save_decision)
                 node = writer
             body = operation
             if "drafts" in item.features and operation["type"] == "entry.amend":
                 request = {name: operation[name] for name in ("id", "item", "quantity")}
                 try:
-                    body = node.send_request("POST", "/v1/drafts/amendment", request)["operation"]
+                    body = node.call_api("POST", "/v1/drafts/amendment", request)["operation"]
                 except RequestError as error:
                     item.is_excluded |= "already has" not in str(error)
                     return
@@ -184,17 +212,19 @@ class Run:
 
         # Two clerks may notice the same mistake.
         for _ in range(generator.choice((1, 1, 1, 2))):
-            self.schedule_task(generator.choice((MINUTE, HOUR, 5 * HOUR, DAY)), save_decision)
+            self.schedule_task(
+                generator.choice((MINUTE_SECONDS, HOUR_SECONDS, 5 * HOUR_SECONDS, DAY_SECONDS)), save_decision
+            )
 
     def decide_conflicts(self, node, items, probability=1):
         """Corrects the conflicts whose goods have moved, and resolves the others."""
         by_name = {item.name: item for item in items}
-        for conflict in node.list_items("conflicts"):
+        for conflict in node.list_items("/v1/conflicts"):
             name = re.search(r"item-\d+-\d+", json.dumps(conflict))
             item = by_name.get(name and name[0])
             if item and "groups" in FEATURES and not item.erroneous_ids and generator.random() < probability:
                 with contextlib.suppress(RequestError):
-                    result = node.send_request("POST", f"/v1/conflict-groups/{conflict['id']}/correct")
+                    result = node.call_api("POST", f"/v1/conflict-groups/{conflict['id']}/correct")
                     self.log_event(item, f"{node.name} corrects the group of {conflict['id']}: {len(result['items'])}")
             elif item and conflict["operation"]["type"] != "stock.count" and generator.random() < probability:
                 verb = "resolve" if conflict["id"] in item.erroneous_ids else "correct"
@@ -231,7 +261,7 @@ class Run:
         parts = [item.take_quantity() for _ in range(generator.choice((1, 1, 2)))]
         if sum(parts) > item.shelf[site]:
             return
-        destination, name = SITES[site == SITES[0]], node.send_request("POST", "/v1/shipment-codes")["shipment"]
+        destination, name = SITES[site == SITES[0]], node.call_api("POST", "/v1/shipment-codes")["shipment"]
         route = {"shipment": name, "from": site, "to": destination}
         item.shelf[site] -= sum(parts)
         self.log_event(item, f"PHYSICAL dispatch {parts} at {site}: {item.shelf}")
@@ -260,7 +290,7 @@ class Run:
                 self.record_movement(item, generator.choice(self.devices), receipt, is_erroneous=True)
 
         for part in parts:
-            self.schedule_task(generator.choice((HOUR, 5 * HOUR)), lambda part=part: receive_part(part))
+            self.schedule_task(generator.choice((HOUR_SECONDS, 5 * HOUR_SECONDS)), lambda part=part: receive_part(part))
 
     def count_shelf(self, item, node, site):
         operation, counted_at = node.build_count(site, item.name, item.shelf[site]), self.fleet.read_time()
@@ -299,7 +329,7 @@ class Run:
         carrier = generator.choice([other for other in self.devices if other is not device])
         self.fleet.connect(carrier, idle_seconds=0)
         self.fleet.disconnect(carrier)
-        carrier.import_bundle(device)
+        carrier.import_from(device)
         device.stop_process(signal.SIGKILL)
         shutil.rmtree(device.directory / "data")
         device.start_process()
@@ -308,13 +338,28 @@ class Run:
         if generator.random() < 0.6:
             self.fleet.disconnect(device)
         for request in self.requests.pop(device.name, [])[-150:]:
-            self.schedule_task(generator.choice((0, 0, HOUR)), lambda request=request: self.send_operation(*request))
+            self.schedule_task(
+                generator.choice((0, 0, HOUR_SECONDS)), lambda request=request: self.send_operation(*request)
+            )
 
     def log_fault(self, text):
         self.faults.append((self.fleet.read_time(), f"    fault: {text}"))
 
     def draw_clock_error(self):
-        magnitude = generator.choice((0, 0, 25, 100, 170, 5 * MINUTE, 20 * MINUTE, 3 * HOUR, 2 * DAY, 400 * DAY))
+        magnitude = generator.choice(
+            (
+                0,
+                0,
+                25,
+                100,
+                170,
+                5 * MINUTE_SECONDS,
+                20 * MINUTE_SECONDS,
+                3 * HOUR_SECONDS,
+                2 * DAY_SECONDS,
+                400 * DAY_SECONDS,
+            )
+        )
         return int(magnitude * generator.uniform(0.7, 1.3)) * generator.choice((-1, 1))
 
     def inject_faults(self):
@@ -330,7 +375,7 @@ class Run:
         if "bundles" in FEATURES and generator.random() < 0.2:
             source, target = generator.sample(self.devices, 2)
             with contextlib.suppress(RequestError):
-                target.send_request("POST", "/v1/bundle", source.send_request("GET", "/v1/bundle"))
+                target.call_api("POST", "/v1/bundle", source.call_api("GET", "/v1/bundle"))
                 self.log_fault(f"{target.name} imports the bundle of {source.name}")
         for feature, nodes, rate in (("clocks", self.devices, 0.25), ("hub-clocks", fleet.hubs, 0.08)):
             if feature in FEATURES and generator.random() < rate:
@@ -343,22 +388,22 @@ class Run:
     def report_violation(self, kind, item, text):
         self.counts[f"VIOLATION {kind}"] += 1
         if kind in ("stock", "transit", "loss"):
-            self.fleet.failures.append(text)
+            VIOLATIONS.append(text)
         print(f"=== {kind} {item.name} ({len(item.history)} events): {text}; opening {item.opening}")
-        faults = [fault for fault in self.faults if fault[0] < item.history[-1][0] + HOUR]
+        faults = [fault for fault in self.faults if fault[0] < item.history[-1][0] + HOUR_SECONDS]
         for seconds, event in sorted(item.history + faults):
             print(self.describe_time(seconds), event)
         item.is_excluded = True
 
     def check_items(self, items, phase):
         hub = self.fleet.hub
-        view = {"view_id": hub.send_request("POST", "/v1/views")["view_id"]}
-        rows = {(row["site"], row["item"]): row for row in hub.list_items("stock", **view)}
+        view = {"view_id": hub.call_api("POST", "/v1/views")["view_id"]}
+        rows = {(row["site"], row["item"]): row for row in hub.list_items("/v1/stock", **view)}
         conflicts, early_receipts = (
-            json.dumps(hub.list_items(route, **view)) for route in ("conflicts", "early-receipts")
+            json.dumps(hub.list_items(f"/v1/{route}", **view)) for route in ("conflicts", "early-receipts")
         )
-        losses = {(row["site"], row["item"]): row["quantity"] for row in hub.list_items("losses", **view)}
-        transit = hub.list_items("handoffs", **view)
+        losses = {(row["site"], row["item"]): row["quantity"] for row in hub.list_items("/v1/losses", **view)}
+        transit = hub.list_items("/v1/handoffs", **view)
         for item in items if phase == "recounted" else ():
             lines = [line for line in transit if line["item"] == item.name]
             item_losses = collections.Counter({site: losses.get((site, item.name), 0) for site in SITES})
@@ -382,7 +427,7 @@ class Run:
                 self.check_card(item, site, row)
 
     def check_card(self, item, site, row):
-        card = self.fleet.hub.list_items("stock-card", site=site, item=item.name)
+        card = self.fleet.hub.list_items("/v1/stock-card", site=site, item=item.name)
         variance = sum(line["change"] for line in card if line["type"] == "stock.count")
         summary = [(line["type"], line["change"], line["balance"]) for line in card]
         if card[-1]["balance"] != row["quantity"] or any(line["type"] == "stock.unexplained" for line in card):
@@ -394,7 +439,7 @@ class Run:
 
     def read_report(self, site, end):
         if (site, end) not in self.reports:
-            period = {"from": format_time(self.started_at - DAY), "to": format_time(end)}
+            period = {"from": format_time(self.started_at - DAY_SECONDS), "to": format_time(end)}
             lines = self.fleet.hub.get_json("/v1/reports/period", site=site, **period)["items"]
             self.reports[site, end] = {line["item"]: line for line in lines}
         return self.reports[site, end]
@@ -403,16 +448,16 @@ class Run:
         """Compares reports with the shelf between the events, unless a count is close to another event."""
         pairs = list(itertools.pairwise(item.balances))
         is_ambiguous = any(
-            (first[1] or second[1]) and second[0] - first[0] < 30 * MINUTE
+            (first[1] or second[1]) and second[0] - first[0] < 30 * MINUTE_SECONDS
             for first, second in itertools.combinations(item.balances, 2)
         )
         if is_ambiguous or set(FEATURES) & {"clocks", "hub-clocks", "wipes"}:
             return
         for (start, _, balances), (end, _, _) in pairs:
-            if end - start > 30 * MINUTE:
-                line = self.read_report(site, (start + 20 * MINUTE) // (5 * MINUTE) * 5 * MINUTE).get(
-                    item.name, {"closing": 0}
-                )
+            if end - start > 30 * MINUTE_SECONDS:
+                line = self.read_report(
+                    site, (start + 20 * MINUTE_SECONDS) // (5 * MINUTE_SECONDS) * 5 * MINUTE_SECONDS
+                ).get(item.name, {"closing": 0})
                 self.counts["reports"] += 1
                 if line["closing"] != balances[site]:
                     text = (
@@ -423,14 +468,16 @@ class Run:
     def run_round(self, index):
         fleet, hub = self.fleet, self.fleet.hub
         items = [Item(f"item-{index}-{number}") for number in range(int(get_option("items", 300)))]
-        hub.write_lines([build_stock("receive", site, item.name, item.shelf[site]) for item in items for site in SITES])
+        hub.write_operations(
+            [build_stock("receive", site, item.name, item.shelf[site]) for item in items for site in SITES]
+        )
         fleet.connect(*self.devices, idle_seconds=0)
         self.faults = []
         self.requests.clear()
         self.reports.clear()
         self.log_fault(str({node.name: node.clock_error_seconds for node in fleet.nodes}))
         pinned_views = [self.pin_view(node, items) for node in fleet.nodes]
-        self.advance_time(DAY)
+        self.advance_time(DAY_SECONDS)
         for _ in range(STEP_COUNT):
             self.inject_faults()
             if "corrections" in FEATURES:
@@ -443,9 +490,9 @@ class Run:
         for device in generator.sample(self.devices, len(self.devices)):
             fleet.connect(device, idle_seconds=RECONCILE_SECONDS - 2)
             self.log_fault(f"{device.name} is online")
-            self.advance_time(generator.choice((MINUTE, HOUR, 5 * HOUR)))
+            self.advance_time(generator.choice((MINUTE_SECONDS, HOUR_SECONDS, 5 * HOUR_SECONDS)))
         while self.tasks:
-            self.advance_time(6 * HOUR)
+            self.advance_time(6 * HOUR_SECONDS)
         fleet.connect(*self.devices, idle_seconds=0)
         self.check_items(items, "merged")
         self.decide_conflicts(hub, items)
@@ -461,13 +508,15 @@ class Run:
                 with contextlib.suppress(RequestError):
                     if (new_page := node.get_json(path)) != page:
                         changes = [pair for pair in zip(page["items"], new_page["items"]) if pair[0] != pair[1]]
-                        fleet.check_condition(False, f"pinned {path} of {node.name} has changed: {changes[:2]}")
+                        check_condition(False, f"pinned {path} of {node.name} has changed: {changes[:2]}")
                     self.counts["pinned pages"] += 1
         print(f"round {index}: {dict(self.counts)}", flush=True)
 
     def pin_view(self, node, items):
-        view_id = wait_until(lambda: node.send_request("POST", "/v1/views"), "a pinned view")["view_id"]
-        period = urlencode({"from": format_time(self.started_at + DAY), "to": format_time(self.fleet.read_time())})
+        view_id = wait_until(lambda: node.call_api("POST", "/v1/views"), "a pinned view")["view_id"]
+        period = urlencode(
+            {"from": format_time(self.started_at + DAY_SECONDS), "to": format_time(self.fleet.read_time())}
+        )
         queries = [f"{route}?" for route in ("stock", "conflicts", "conflict-groups", "losses", "handoffs")]
         queries += [f"reports/period?site=north&{period}&", "history?descending=true&writer=tablet-1&limit=200&"]
         queries += [f"stock-card?site=north&item={item.name}&" for item in generator.sample(items, 10)]
@@ -481,9 +530,9 @@ class Run:
 def run_test(fleet):
     run = Run(fleet)
     if "periods" in FEATURES:
-        fleet.hub.send_request("PUT", "/v1/periods", {"period_entries": int(get_option("period-entries", 300))})
+        fleet.hub.call_api("PUT", "/v1/periods", {"period_entries": int(get_option("period-entries", 300))})
     for index in range(int(get_option("rounds", 2))):
         run.run_round(index)
 
 
-run_scenario(run_test, int(get_option("hubs", 1)))
+run_clock_scenario(run_test, int(get_option("hubs", 1)))

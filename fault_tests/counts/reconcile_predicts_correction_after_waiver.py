@@ -4,7 +4,11 @@ A conflict follows the last count of its row. A receipt that has missed this cou
 the conflict is corrected afterwards. With --control, there is no waiver.
 """
 
-from fault_tests.harness.fleet_support import *
+from fault_tests.harness.clocks import advance_clocks
+from fault_tests.harness.damage import waive_damaged_write
+from fault_tests.harness.mesh import run_mesh_scenario
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.waiting import poll_until
 
 
 def check_correction(cluster):
@@ -14,11 +18,13 @@ def check_correction(cluster):
     if not IS_CONTROL:
         waive_damaged_write(cluster, hub, tablet)
 
-    def write_stock(node, kind, query="?wait=confirmed", **fields):
-        return node.write_operation({"type": f"stock.{kind}", "site": "north", "item": "rice", **fields}, query)["id"]
+    def write_stock(node, kind, wait="confirmed", **fields):
+        return node.write_operation({"type": f"stock.{kind}", "site": "north", "item": "rice", **fields}, wait=wait)[
+            "id"
+        ]
 
     def is_settled(quantity):
-        row = get_stock_row(hub, "north", "rice")
+        row = hub.get_stock_row("north", "rice")
         return row["quantity"] == quantity and not row.get("needs_recount")
 
     write_stock(hub, "receive", quantity=500)
@@ -28,17 +34,17 @@ def check_correction(cluster):
     cluster.wait_until_synchronized(hub, [tablet])
     advance_clocks(cluster.nodes, 3600)
     cluster.network.partition_nodes([tablet], [hub])
-    conflict_id = write_stock(tablet, "issue", "", quantity=400)
+    conflict_id = write_stock(tablet, "issue", wait=None, quantity=400)
     write_stock(hub, "issue", quantity=250)
-    receipt_id = write_stock(other, "receive", "", quantity=100)
+    receipt_id = write_stock(other, "receive", wait=None, quantity=100)
     cluster.network.heal_partitions()
     for entry_id in [conflict_id, receipt_id]:
-        wait_until_confirmed(hub, entry_id)
+        hub.wait_until_confirmed(entry_id)
     if not poll_until(lambda: is_settled(350), 120, 0.5):
-        return [f"expected 500 - 250 + 100 = 350 without a flag: {get_stock_row(hub, 'north', 'rice')}"]
+        return [f"expected 500 - 250 + 100 = 350 without a flag: {hub.get_stock_row('north', 'rice')}"]
     write_stock(hub, "receive", quantity=200)
     hub.run_command("conflicts", "correct", conflict_id, "--wait")
-    return [] if is_settled(150) else [f"expected 350 + 200 - 400 = 150: {get_stock_row(hub, 'north', 'rice')}"]
+    return [] if is_settled(150) else [f"expected 350 + 200 - 400 = 150: {hub.get_stock_row('north', 'rice')}"]
 
 
-run_scenario(check_correction)
+run_mesh_scenario(check_correction)

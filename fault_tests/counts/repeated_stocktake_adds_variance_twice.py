@@ -5,32 +5,36 @@ The control resumes it 2 s before the repetition.
 """
 
 import re
+import signal
+import threading
+import time
 
-from fault_tests.harness.connectors_support import *
+from fault_tests.harness.deployment import start_hub
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.proxy import Proxy
+from fault_tests.harness.scenario import run_scenario
+from fault_tests.harness.stock import get_stock
+from fault_tests.harness.tables import fill_sheet
 
 ATTEMPT_COUNT = 3
 
 
-class PausingProxy(TcpProxy):
+class PausingProxy(Proxy):
     """Sends SIGSTOP to `node` before it forwards the first `POST /v1/operations`."""
 
     def __init__(self, node):
         self.node, self.has_paused = node, False
         super().__init__(node.api_port)
 
-    def forward_bytes(self, source, destination):
-        with contextlib.suppress(OSError):
-            while chunk := source.recv(1 << 16):
-                if chunk.startswith(b"POST /v1/operations") and not self.has_paused:
-                    self.has_paused = True
-                    self.node.process.send_signal(signal.SIGSTOP)
-                    time.sleep(0.2)
-                destination.sendall(chunk)
-        with contextlib.suppress(OSError):
-            destination.shutdown(socket.SHUT_RDWR)
+    def send_chunk(self, chunk, source, destination):
+        if chunk.startswith(b"POST /v1/operations") and not self.has_paused:
+            self.has_paused = True
+            self.node.process.send_signal(signal.SIGSTOP)
+            time.sleep(0.2)
+        destination.sendall(chunk)
 
 
-def run_test(root, is_control):
+def run_test(root):
     hub = start_hub(root)
     for site in [f"camp-{index}" for index in range(ATTEMPT_COUNT)]:
         hub.write_operation({"type": "stock.receive", "site": site, "item": "rice", "quantity": 100}, wait="confirmed")
@@ -48,7 +52,7 @@ def run_test(root, is_control):
         print(f"the first import exits with {first_result.returncode}: {first_result.stderr.strip()}")
         if first_result.returncode != 4:
             raise RuntimeError("expected exit code 4")
-        if is_control:
+        if IS_CONTROL:
             hub.process.send_signal(signal.SIGCONT)
             time.sleep(2)
         else:

@@ -5,34 +5,40 @@ and disconnects before the reconcile. Its clerk then reverses the receipt, and t
 `--control` reverses it before the upload.
 """
 
-from fault_tests.harness.goods_support import *
+import time
+
+from fault_tests.harness.clocks import DAY_SECONDS, HOUR_SECONDS
+from fault_tests.harness.fleet import run_fleet_scenario
+from fault_tests.harness.operations import build_stock
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.waiting import wait_until
 
 
 def run_test(fleet):
-    hub, camp = fleet.hub, fleet.add_device("camp")
+    hub, camp = fleet.hub, fleet.add_offline_device("camp")
     hub.write_operation(build_stock("receive", "camp", "insulin", 100))
     fleet.synchronize(camp)
-    fleet.advance_clocks(HOUR_SECONDS)
-    camp.write_count("camp", "insulin", 100)
-    fleet.advance_clocks(DAY_SECONDS)
-    camp.write_count("camp", "insulin", 150)
-    fleet.advance_clocks(120)
+    fleet.advance_time(HOUR_SECONDS)
+    camp.write_count("camp", "insulin", 100, lists_emptied=False)
+    fleet.advance_time(DAY_SECONDS)
+    camp.write_count("camp", "insulin", 150, lists_emptied=False)
+    fleet.advance_time(120)
     receipt = camp.write_operation(build_stock("receive", "camp", "insulin", 50))
     reversal = {"type": "entry.reverse", "id": receipt["id"], "note": "the count includes it"}
     if IS_CONTROL:
         camp.write_operation(reversal)
-    hub.send_request("POST", "/v1/bundle", camp.send_request("GET", "/v1/bundle"))
+    hub.call_api("POST", "/v1/bundle", camp.call_api("GET", "/v1/bundle"))
     wait_until(lambda: hub.get_receipt(receipt)["status"] == "confirmed", "the confirmation of the receipt")
     fleet.wait_for_reconciliation("camp", "insulin")
-    fleet.check_stock("camp", "insulin", 150)
+    fleet.check_stock("camp", "insulin", 150, accepts_early_receipt=True)
     if not IS_CONTROL:
-        print("the tablet before the reversal:", camp.get_row("camp", "insulin")["quantity"])
+        print("the tablet before the reversal:", camp.get_stock_row("camp", "insulin")["quantity"])
         camp.write_operation(reversal)
-    print("the tablet after the reversal:", camp.get_row("camp", "insulin")["quantity"])
+    print("the tablet after the reversal:", camp.get_stock_row("camp", "insulin")["quantity"])
     fleet.synchronize(camp)
     # A reconcile starts 5 s after a flag.
     time.sleep(8)
-    fleet.check_stock("camp", "insulin", 150)
+    fleet.check_stock("camp", "insulin", 150, accepts_early_receipt=True)
 
 
-run_scenario(run_test)
+run_fleet_scenario(run_test)

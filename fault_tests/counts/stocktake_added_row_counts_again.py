@@ -2,7 +2,10 @@
 
 import time
 
-from fault_tests.harness.files_support import convert_to_table, read_stocktake_sheet, run_scenario, start_hub, write_csv
+from fault_tests.harness.deployment import start_hub
+from fault_tests.harness.options import IS_CONTROL, load_input
+from fault_tests.harness.scenario import run_scenario
+from fault_tests.harness.tables import convert_to_table, read_stocktake_sheet, write_csv
 
 DEFAULT_INPUT = {
     "site": "camp",
@@ -15,18 +18,18 @@ DEFAULT_INPUT = {
 }
 
 
-def run_test(root, test_input, is_control):
+def run_test(root, test_input):
     site, item, added_lot = test_input["site"], test_input["item"], test_input["added_lot"]
     hub = start_hub(root)
     stock = {"site": site, "item": item}
     hub.write_operation(
         {"type": "stock.receive", **stock, "lot": test_input["listed_lot"], "quantity": test_input["listed_quantity"]}
     )
-    if is_control:
+    if IS_CONTROL:
         # The sheet then lists the lot, with a stamp.
         hub.write_operation({"type": "stock.receive", **stock, "lot": added_lot, "quantity": 1})
     records = read_stocktake_sheet(hub, site)
-    if not is_control:
+    if not IS_CONTROL:
         records.append({**stock, "lot": added_lot})
     for record in records:
         record["counted"] = test_input["added_quantity" if record["lot"] == added_lot else "listed_quantity"]
@@ -53,4 +56,4 @@ def run_test(root, test_input, is_control):
     return []
 
 
-run_scenario(run_test, DEFAULT_INPUT)
+run_scenario(run_test, load_input(DEFAULT_INPUT))

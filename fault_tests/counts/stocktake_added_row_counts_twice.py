@@ -3,10 +3,16 @@
 The import is repeated, as the command advises after exit code 4. The control imports the sheet once.
 """
 
-from fault_tests.harness.connectors_support import *
+import time
+
+from fault_tests.harness.deployment import start_hub
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.scenario import run_scenario
+from fault_tests.harness.stock import get_stock
+from fault_tests.harness.tables import fill_sheet
 
 
-def run_test(root, is_control):
+def run_test(root):
     hub = start_hub(root)
     hub.write_operation({"type": "stock.receive", "site": "north", "item": "rice", "quantity": 100}, wait="confirmed")
     sheet = fill_sheet(hub.run_command("stocktake", "sheet", "--site", "north").stdout, {"rice": 100})
@@ -18,7 +24,7 @@ def run_test(root, is_control):
             {"type": "stock.issue", "site": "north", "item": "insulin", "lot": "A17", "quantity": 15},
         ]
     )
-    if not is_control:
+    if not IS_CONTROL:
         result = hub.run_command("stocktake", "import", "-", "--confirm", input=sheet, check=False)
         print(f"the repeated import exits with {result.returncode}: {result.stdout}{result.stderr}")
     time.sleep(8)  # The leader reconciles after 5 s.

@@ -1,13 +1,9 @@
 """If a lot has a counted row and a blank row, the stocktake writes off the goods of the blank row (C9, L1)."""
 
-from fault_tests.harness.files_support import (
-    convert_to_table,
-    is_reported,
-    read_stocktake_sheet,
-    run_scenario,
-    start_hub,
-    write_csv,
-)
+from fault_tests.harness.deployment import start_hub
+from fault_tests.harness.options import IS_CONTROL, load_input
+from fault_tests.harness.scenario import run_scenario
+from fault_tests.harness.tables import convert_to_table, is_reported, read_stocktake_sheet, write_csv
 
 DEFAULT_INPUT = {
     "site": "depot",
@@ -20,18 +16,18 @@ DEFAULT_INPUT = {
 }
 
 
-def run_test(root, test_input, is_control):
+def run_test(root, test_input):
     stock, shelves = {field: test_input[field] for field in ("site", "item", "lot")}, test_input["shelves"]
     total = sum(shelf["quantity"] for shelf in shelves)
     hub = start_hub(root)
     hub.write_operation({"type": "stock.receive", **stock, "quantity": total})
     [record] = read_stocktake_sheet(hub, stock["site"])
     records = [
-        {**record, "note": shelf["note"], "counted": shelf["quantity"] if shelf["is_counted"] or is_control else ""}
+        {**record, "note": shelf["note"], "counted": shelf["quantity"] if shelf["is_counted"] or IS_CONTROL else ""}
         for shelf in shelves
     ]
     result = hub.run_command(
-        "stocktake", "import", write_csv(root / "sheet.csv", convert_to_table(records)), "--confirm", check=is_control
+        "stocktake", "import", write_csv(root / "sheet.csv", convert_to_table(records)), "--confirm", check=IS_CONTROL
     )
     [row] = hub.list_items("/v1/stock")
     if row["quantity"] != total and not row.get("needs_recount") and not is_reported(result):
@@ -41,4 +37,4 @@ def run_test(root, test_input, is_control):
     return []
 
 
-run_scenario(run_test, DEFAULT_INPUT)
+run_scenario(run_test, load_input(DEFAULT_INPUT))

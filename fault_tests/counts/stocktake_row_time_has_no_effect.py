@@ -6,16 +6,12 @@ To avoid a wait of hours, a second node with an earlier clock prints the sheet. 
 import contextlib
 import datetime
 
-from fault_tests.harness.files_support import (
-    add_device,
-    convert_to_table,
-    read_stocktake_sheet,
-    run_scenario,
-    start_hub,
-    wait_until,
-    wait_until_merged,
-    write_csv,
-)
+from fault_tests.harness.deployment import enrol_device, start_hub, wait_until_merged
+from fault_tests.harness.options import IS_CONTROL, load_input
+from fault_tests.harness.scenario import run_scenario
+from fault_tests.harness.stock import read_quantities
+from fault_tests.harness.tables import convert_to_table, read_stocktake_sheet, write_csv
+from fault_tests.harness.waiting import CONNECTION_ERRORS, wait_until
 
 DEFAULT_INPUT = {
     "initial_quantity": 100,
@@ -33,7 +29,7 @@ def format_past_time(age_minutes):
     return (datetime.datetime.now(datetime.UTC) - datetime.timedelta(minutes=age_minutes)).isoformat(timespec="seconds")
 
 
-def run_test(root, test_input, is_control):
+def run_test(root, test_input):
     stock, sheet_age_minutes = {"site": "camp", "item": "rice", "lot": "R1"}, test_input["sheet_age_minutes"]
     movement = {"type": test_input["movement_type"], **stock, "quantity": test_input["movement_quantity"]}
     hub = start_hub(root)
@@ -46,26 +42,27 @@ def run_test(root, test_input, is_control):
         },
         wait="confirmed",
     )
-    if is_control:
+    if IS_CONTROL:
         hub.write_operation({**movement, "occurred_at": format_past_time(sheet_age_minutes + 60)}, wait="confirmed")
-    printer = add_device(root, hub, "printer").start_process(f"--clock-offset-seconds={-60 * sheet_age_minutes}")
+    printer = enrol_device(root, hub, "printer").start_process(f"--clock-offset-seconds={-60 * sheet_age_minutes}")
     wait_until_merged(hub, printer)
     [record] = read_stocktake_sheet(printer, "camp")
     printer.stop_process()
-    if not is_control:
+    if not IS_CONTROL:
         hub.write_operation(
             {**movement, "occurred_at": format_past_time(test_input["movement_age_minutes"])}, wait="confirmed"
         )
 
     record.update(counted=test_input["counted"], counted_at=format_past_time(test_input["count_age_minutes"]))
     hub.run_command(
-        "stocktake", "import", write_csv(root / "sheet.csv", convert_to_table([record])), "--confirm", check=is_control
+        "stocktake", "import", write_csv(root / "sheet.csv", convert_to_table([record])), "--confirm", check=IS_CONTROL
     )
     with contextlib.suppress(TimeoutError):
         wait_until(
-            lambda: list(hub.read_quantities().values()) == [test_input["counted"]],
+            lambda: list(read_quantities(hub).values()) == [test_input["counted"]],
             "the counted quantity",
             RECONCILE_TIMEOUT_SECONDS,
+            ignore=CONNECTION_ERRORS,
         )
         return []
     [row] = hub.list_items("/v1/stock")
@@ -77,4 +74,4 @@ def run_test(root, test_input, is_control):
     ]
 
 
-run_scenario(run_test, DEFAULT_INPUT)
+run_scenario(run_test, load_input(DEFAULT_INPUT))

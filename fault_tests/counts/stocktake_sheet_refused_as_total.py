@@ -1,6 +1,10 @@
 """The node refuses its own stocktake sheet if an item's name has a word such as `total`, and its count equals the row above (C9)."""
 
-from fault_tests.harness.files_support import convert_to_table, read_stocktake_sheet, run_scenario, start_hub, write_csv
+from fault_tests.harness.deployment import start_hub
+from fault_tests.harness.options import IS_CONTROL, load_input
+from fault_tests.harness.scenario import run_scenario
+from fault_tests.harness.stock import read_quantities
+from fault_tests.harness.tables import convert_to_table, read_stocktake_sheet, write_csv
 
 DEFAULT_INPUT = {
     "site": "laboratory",
@@ -11,9 +15,9 @@ DEFAULT_INPUT = {
 }
 
 
-def run_test(root, test_input, is_control):
+def run_test(root, test_input):
     site, counts = test_input["site"], {entry["item"]: entry["counted"] for entry in test_input["items"]}
-    if is_control:
+    if IS_CONTROL:
         counts[test_input["items"][-1]["item"]] += 1
     hub = start_hub(root)
     for entry in test_input["items"]:
@@ -23,12 +27,12 @@ def run_test(root, test_input, is_control):
         )
     records = [{**record, "counted": counts[record["item"]]} for record in read_stocktake_sheet(hub, site)]
     result = hub.run_command(
-        "stocktake", "import", write_csv(root / "sheet.csv", convert_to_table(records)), "--confirm", check=is_control
+        "stocktake", "import", write_csv(root / "sheet.csv", convert_to_table(records)), "--confirm", check=IS_CONTROL
     )
-    quantities = {item: quantity for (_, item, _), quantity in hub.read_quantities().items()}
+    quantities = {item: quantity for (_, item, _), quantity in read_quantities(hub).items()}
     return (
         [] if quantities == counts else [f"the quantities are {quantities}, expected {counts}: {result.stderr.strip()}"]
     )
 
 
-run_scenario(run_test, DEFAULT_INPUT)
+run_scenario(run_test, load_input(DEFAULT_INPUT))

@@ -1,24 +1,20 @@
 """A stocktake cannot count a name that release 0.1.0 stored with extra white space. Following its advice doubles the stock (C9, L3)."""
 
-import os
-
-from fault_tests.harness.files_support import (
-    Node,
-    convert_to_table,
-    read_stocktake_sheet,
-    run_scenario,
-    wait_until,
-    write_csv,
-)
+from fault_tests.harness.node import Node
+from fault_tests.harness.options import IS_CONTROL, OLD_BINARIES, load_input
+from fault_tests.harness.scenario import run_scenario
+from fault_tests.harness.stock import read_quantities
+from fault_tests.harness.tables import convert_to_table, read_stocktake_sheet, write_csv
+from fault_tests.harness.waiting import wait_until
 
 DEFAULT_INPUT = {"item": "rice  25kg", "lot": "R1", "quantity": 100, "counted": 99}
 
 
-def run_test(root, test_input, is_control):
-    item, lot = (" ".join(name.split()) if is_control else name for name in (test_input["item"], test_input["lot"]))
+def run_test(root, test_input):
+    item, lot = (" ".join(name.split()) if IS_CONTROL else name for name in (test_input["item"], test_input["lot"]))
     hub = Node(root, "hub")
-    new_binary, hub.binary = hub.binary, os.environ["KUMO_BINARY_25C4FD6"]
-    hub.run_command("init", "--name", "hub", "--site", "hub", *hub.get_network_arguments())
+    new_binary, hub.binary = hub.binary, OLD_BINARIES["0.1.0"]
+    hub.run_command("init", "--name", "hub", "--site", "hub", *hub.list_network_flags())
     hub.token = (hub.directory / "api-token").read_text().strip()
     hub.start_process().wait_until_ready()
     hub.write_operation(
@@ -34,7 +30,7 @@ def run_test(root, test_input, is_control):
     [record] = read_stocktake_sheet(hub, "north")
     record["counted"], violations = test_input["counted"], []
     result = hub.run_command(
-        "stocktake", "import", write_csv(root / "sheet.csv", convert_to_table([record])), "--confirm", check=is_control
+        "stocktake", "import", write_csv(root / "sheet.csv", convert_to_table([record])), "--confirm", check=IS_CONTROL
     )
     if result.returncode:
         violations.append(f"the unchanged sheet is refused: {result.stderr.strip()}")
@@ -45,9 +41,9 @@ def run_test(root, test_input, is_control):
             "--confirm",
             check=False,
         )
-    if sum((quantities := hub.read_quantities()).values()) != test_input["counted"]:
+    if sum((quantities := read_quantities(hub)).values()) != test_input["counted"]:
         violations.append(f"stock is {quantities}; expected a total of {test_input['counted']}")
     return violations
 
 
-run_scenario(run_test, DEFAULT_INPUT)
+run_scenario(run_test, load_input(DEFAULT_INPUT))

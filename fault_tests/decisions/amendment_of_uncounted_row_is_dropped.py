@@ -5,12 +5,16 @@ Promises L18 and L19: a decision skips only rows with a later count. No row is e
 
 import sys
 
+from fault_tests.harness.aging import advance_periods
+from fault_tests.harness.cluster import Cluster
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.scenario import run_scenario
+
 sys.dont_write_bytecode = True
-from fault_tests.harness.history_support import Cluster, run_scenario
 
 
-def check_decisions(root, is_control):
-    with Cluster(root, 1, "--period-entries", "200") as cluster:
+def check_decisions(root):
+    with Cluster(root, 1, 1, 1, "--period-entries", "200") as cluster:
         hub, [device] = cluster.hub, cluster.devices
         cluster.wait_for_convergence()
         cluster.run_command("partition", device)
@@ -19,12 +23,12 @@ def check_decisions(root, is_control):
         mistake = device.write_operation({"type": "stock.receive", "site": "north", "item": "insulin", "quantity": 50})
         reversal = device.write_operation({"type": "entry.reverse", "id": mistake["id"]})
         print("offline:", [device.get_stock_row("north", item)["quantity"] for item in ("rice", "insulin")])
-        hub.advance_periods(1 if is_control else 2)
+        advance_periods(hub, 1 if IS_CONTROL else 2)
         cluster.run_command("heal")
         cluster.wait_for_convergence()
         has_bug = False
         for item, expected, decision in (("rice", 100, amendment), ("insulin", 0, reversal)):
-            row, receipt = hub.get_stock_row("north", item), hub.get_json(f"/v1/operations/{decision['id']}")
+            row, receipt = hub.get_stock_row("north", item), hub.get_body(f"/v1/operations/{decision['id']}")
             card = [
                 (line["type"], line["change"])
                 for line in hub.get_json(f"/v1/stock-card?site=north&item={item}")["items"]

@@ -6,13 +6,18 @@ depot. With --late, two periods pass before the merge. With --control, the deliv
 
 import sys
 
-from fault_tests.harness.upgrades_support import *
+from fault_tests.harness.aging import advance_short_periods
+from fault_tests.harness.fleet import run_fleet_scenario
+from fault_tests.harness.operations import build_stock
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.scenario import check_condition
+from fault_tests.harness.waiting import PLANNING_SECONDS
 
 
 def run_test(fleet):
     hub, tablet, is_amended = fleet.hub, fleet.add_device("tablet", ["north"]), not IS_CONTROL
     laptop = fleet.add_device("laptop", roles=("writer", "admin"))
-    route = {"shipment": hub.send_request("POST", "/v1/shipment-codes")["shipment"], "from": "depot", "to": "north"}
+    route = {"shipment": hub.call_api("POST", "/v1/shipment-codes")["shipment"], "from": "depot", "to": "north"}
     build_receipt = lambda site: {
         "type": "shipment.receive",
         **route,
@@ -34,13 +39,11 @@ def run_test(fleet):
     hub.write_confirmed({"type": "entry.reverse" if is_amended else "conflict.resolve", "id": entry_id})
     hub.write_confirmed(build_receipt("depot"))
     if "--late" in sys.argv:
-        advance_periods(hub, 2)
+        advance_short_periods(hub, 2)
     fleet.connect(laptop, idle_seconds=PLANNING_SECONDS)
-    print(hub.get_receipt(decision), hub.get_stock_row("north", "rice"), hub.list_items("conflicts"))
+    print(hub.get_receipt(decision), hub.get_stock_row("north", "rice"), hub.list_items("/v1/conflicts"))
     row = hub.get_stock_row("depot", "rice")
-    fleet.check_condition(
-        row["quantity"] == 80 or row.get("needs_recount"), f"the depot has 80 units, and the row {row}"
-    )
+    check_condition(row["quantity"] == 80 or row.get("needs_recount"), f"the depot has 80 units, and the row {row}")
 
 
-run_scenario(run_test)
+run_fleet_scenario(run_test)

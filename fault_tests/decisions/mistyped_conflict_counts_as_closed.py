@@ -3,7 +3,9 @@
 A device that has forgotten old logs corrects an id with a mistyped log. With --control, no generation of logs passes.
 """
 
-from fault_tests.harness.fleet_support import *
+from fault_tests.harness.aging import retire_logs, shorten_generations, start_device_from_snapshot
+from fault_tests.harness.mesh import run_mesh_scenario
+from fault_tests.harness.options import IS_CONTROL
 
 
 def check_correction(cluster):
@@ -15,13 +17,13 @@ def check_correction(cluster):
     retire_logs(cluster, other)
     start_device_from_snapshot(cluster, hub, tablet)
     row = {"site": "north", "item": "rice", "quantity": 10}
-    hub.write_operation({"type": "stock.receive", **row}, "?wait=confirmed")
+    hub.write_operation({"type": "stock.receive", **row}, wait="confirmed")
     cluster.wait_until_synchronized(hub, [other])
     cluster.network.partition_nodes([other], cluster.nodes)
     conflict_id = other.write_operation({"type": "stock.issue", **row})["id"]
-    hub.write_operation({"type": "stock.issue", **row}, "?wait=confirmed")
+    hub.write_operation({"type": "stock.issue", **row}, wait="confirmed")
     cluster.network.heal_partitions()
-    wait_until_confirmed(tablet, conflict_id)
+    tablet.wait_until_confirmed(conflict_id)
 
     mistyped_id = ("1" if conflict_id[0] == "0" else "0") + conflict_id[1:]
     result = tablet.run_command("conflicts", "correct", mistyped_id, "--wait", check=False)
@@ -30,4 +32,4 @@ def check_correction(cluster):
     return [] if result.returncode else [f"correcting an id that never existed exits with 0: {result.stdout.strip()}"]
 
 
-run_scenario(check_correction)
+run_mesh_scenario(check_correction)

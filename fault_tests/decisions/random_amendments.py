@@ -4,9 +4,16 @@ Each history has its own item and shipment name. A tablet is offline during one 
 --count=N, --output=FILE for the results as JSON, which allows a comparison of two builds. --control omits the typos.
 """
 
+import json
+import random
 from pathlib import Path
 
-from fault_tests.harness.parts_support import *
+from fault_tests.harness.fleet import run_fleet_scenario
+from fault_tests.harness.operations import build_stock
+from fault_tests.harness.options import IS_CONTROL, get_option
+from fault_tests.harness.scenario import check_condition
+from fault_tests.harness.shipments import amend_entry
+from fault_tests.harness.waiting import RequestError
 
 
 def generate_history(generator):
@@ -62,7 +69,7 @@ def write_event(node, history, event):
     elif event["kind"] == "dispatch":
         operation = {"type": "shipment.dispatch", **route, "lines": [line]}
     else:
-        remainder = sum(row["quantity"] for row in node.list_items("handoffs") if row["item"] == item)
+        remainder = sum(row["quantity"] for row in node.list_items("/v1/handoffs") if row["item"] == item)
         line["expected"] = event["typed"] if event["kind"] == "part" else remainder
         operation = {"type": "shipment.receive", **route, "site": "north", "lines": [line]}
     history["receipts"][event["id"]] = node.write_operation(operation)
@@ -74,9 +81,9 @@ def run_test(fleet):
     for index, history in enumerate(histories):
         history["item"] = f"item-{index}"
         history["name"] = (
-            hub.send_request("POST", "/v1/shipment-codes")["shipment"] if history["has_code"] else f"truck-{index}"
+            hub.call_api("POST", "/v1/shipment-codes")["shipment"] if history["has_code"] else f"truck-{index}"
         )
-    hub.write_lines([build_stock("receive", "depot", history["item"], 1000) for history in histories])
+    hub.write_operations([build_stock("receive", "depot", history["item"], 1000) for history in histories])
     tablet = fleet.add_device("tablet")
     for phase in range(3):
         for history in histories:
@@ -88,8 +95,8 @@ def run_test(fleet):
                         history["error"] = f"{event}: {error}"
         fleet.connect(tablet, idle_seconds=0)
         fleet.disconnect(tablet)
-    rows = {route: hub.list_items(route) for route in ("handoffs", "losses", "early-receipts")}
-    conflicts, results = json.dumps(hub.list_items("conflicts")), []
+    rows = {route: hub.list_items(f"/v1/{route}") for route in ("handoffs", "losses", "early-receipts")}
+    conflicts, results = json.dumps(hub.list_items("/v1/conflicts")), []
     for history in histories:
         item = history["item"]
         stock_row = hub.get_stock_row("north", item)
@@ -102,7 +109,7 @@ def run_test(fleet):
     if output_path := get_option("output", None):
         Path(output_path).write_text(json.dumps(results))
     wrong = [row for row in results if not row["error"] and not row["is_flagged"] and row["actual"] != row["truth"]]
-    fleet.check_condition(not wrong, f"{len(wrong)} of {len(results)} histories are wrong with no flag: {wrong[:1]}")
+    check_condition(not wrong, f"{len(wrong)} of {len(results)} histories are wrong with no flag: {wrong[:1]}")
 
 
-run_scenario(run_test)
+run_fleet_scenario(run_test)

@@ -3,7 +3,13 @@
 --control: the device restarts without a restore.
 """
 
-from fault_tests.harness.record_support import *
+import shutil
+
+from fault_tests.harness.fleet import run_fleet_scenario
+from fault_tests.harness.operations import build_stock
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.scenario import check_condition
+from fault_tests.harness.waiting import RequestError, wait_until
 
 
 def run_test(fleet):
@@ -15,7 +21,7 @@ def run_test(fleet):
     hub.write_confirmed(build_stock("issue", "north", "rice", 10))
     fleet.connect(tablet, idle_seconds=0)
     path = f"/v1/conflict-groups/{issue['id']}/correct"
-    if not hub.send_request("POST", path)["items"]:
+    if not hub.call_api("POST", path)["items"]:
         raise RuntimeError(f"expected an open conflict for {issue}")
     fleet.connect(tablet, idle_seconds=0)
     fleet.disconnect(tablet)
@@ -32,10 +38,10 @@ def run_test(fleet):
     wait_until(lambda: tablet.write_operation(build_stock("receive", "north", "soap", 1)), "an accepted write")
 
     try:
-        response = tablet.send_request("POST", path, headers={"Idempotency-Key": "correction-1"})["items"]
+        response = tablet.call_api("POST", path, headers={"Idempotency-Key": "correction-1"})["items"]
     except RequestError as error:
         response = error
-    fleet.check_condition(response == [], f"response to the correction of a closed group: {response}")
+    check_condition(response == [], f"response to the correction of a closed group: {response}")
 
 
-run_scenario(run_test)
+run_fleet_scenario(run_test)

@@ -3,17 +3,20 @@
 The control stores 1e300 instead of 1e400.
 """
 
-from fault_tests.harness.connectors_support import *
+from fault_tests.harness.api import wait_for_convergence
+from fault_tests.harness.deployment import add_device, start_hub
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.scenario import run_scenario
 
 
-def run_test(root, is_control):
+def run_test(root):
     hub = start_hub(root)
     tablet = add_device(root, hub, "tablet")
     body = (
         '{"type": "batch", "operations": [{"type": "stock.receive", "site": "north", "item": "rice", "quantity": 40},'
-        '{"type": "kv.put", "key": "limits/max", "value": %s}]}' % ("1e300" if is_control else "1e400")
+        '{"type": "kv.put", "key": "limits/max", "value": %s}]}' % ("1e300" if IS_CONTROL else "1e400")
     )
-    status, receipt, _ = tablet.send_request("POST", "/v1/operations?wait=confirmed", body)
+    status, receipt = tablet.send_request("POST", "/v1/operations?wait=confirmed", body)
     if status != 200:
         print(f"the node refused the value: {receipt}")
         return []

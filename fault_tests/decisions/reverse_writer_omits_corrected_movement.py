@@ -3,26 +3,30 @@
 The tablet's issue loses a merge, and the tablet corrects that conflict. In the control it is applied without a conflict.
 """
 
-from fault_tests.harness.connectors_support import *
+from fault_tests.harness.api import wait_for_convergence
+from fault_tests.harness.deployment import add_device, start_hub
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.scenario import run_scenario
+from fault_tests.harness.stock import get_stock
 
 
-def run_test(root, is_control):
+def run_test(root):
     hub = start_hub(root)
     tablet = add_device(root, hub, "tablet")
     row = {"site": "north", "item": "insulin"}
     hub.write_operation({"type": "stock.receive", **row, "quantity": 40})
     wait_for_convergence([hub, tablet])
-    if not is_control:
-        tablet.disconnect()
+    if not IS_CONTROL:
+        tablet.set_connected(False)
     tablet.write_operation({"type": "stock.issue", "site": "north", "item": "insulin", "quantity": 30})
     issue_id = tablet.list_items("/v1/history", writer="tablet")[-1]["id"]
     tablet.write_operation({"type": "stock.receive", "site": "north", "item": "rice", "quantity": 1})
     operations = [{"type": "stock.issue", **row, "quantity": 20}, {"type": "stock.receive", **row, "quantity": 100}]
-    if is_control:
+    if IS_CONTROL:
         hub.write_operations(operations[::-1], wait="confirmed")
     else:
         hub.write_operation(operations[0], wait="confirmed")
-        tablet.reconnect()
+        tablet.set_connected(True)
         wait_for_convergence([hub, tablet])
         hub.write_operation(operations[1])
         wait_for_convergence([hub, tablet])

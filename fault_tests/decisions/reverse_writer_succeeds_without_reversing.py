@@ -3,10 +3,17 @@
 It runs on a device that does not store the old entries. The control runs it on the hub.
 """
 
-from fault_tests.harness.connectors_support import *
+import json
+
+from fault_tests.harness.aging import wait_until_pruned
+from fault_tests.harness.api import wait_for_convergence
+from fault_tests.harness.deployment import add_device, start_hub
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.scenario import run_scenario
+from fault_tests.harness.stock import get_stock
 
 
-def run_test(root, is_control):
+def run_test(root):
     hub = start_hub(root)
     tablet = add_device(root, hub, "tablet")
     hub.write_operation({"type": "stock.receive", "site": "north", "item": "insulin", "quantity": 40})
@@ -16,7 +23,7 @@ def run_test(root, is_control):
     )
     tablet.stop_process()
     laptop = wait_until_pruned(hub, add_device(root, hub, "laptop"))
-    node = hub if is_control else laptop
+    node = hub if IS_CONTROL else laptop
     result = node.run_command("reverse", "--writer", "tablet", "--from", "0", "--confirm", "--json", check=False)
     output = json.loads(result.stdout)
     stock = get_stock(node, "north")["insulin", ""]

@@ -6,26 +6,22 @@ between the waiver and that work.
 """
 
 import re
+import signal
 import time
 
-from fault_tests.harness.aged_support import (
-    IS_CONTROL,
-    advance_clocks,
-    get_stock_row,
-    pass_periods,
-    poll_until,
-    run_scenario,
-    wait_until,
-    wait_until_confirmed,
-)
+from fault_tests.harness.aging import pass_periods
+from fault_tests.harness.clocks import advance_clocks
+from fault_tests.harness.mesh import run_mesh_scenario
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.waiting import poll_until, wait_until
 
 DAMAGED_KEY = "Zq7#xW"
 
 
 def waive_damaged_write(cluster, hub, tablet):
     cluster.network.partition_nodes([tablet], [hub])
-    ids = [tablet.put_value(key)["id"] for key in ["first", DAMAGED_KEY, "last"]]
-    tablet.stop_process()
+    ids = [tablet.send_value(key)[1]["id"] for key in ["first", DAMAGED_KEY, "last"]]
+    tablet.stop_process(signal.SIGKILL)
     for path in [*(tablet.directory / "data/wal").iterdir(), tablet.directory / "data/integrity/synced-end"]:
         for match in re.finditer(re.escape(DAMAGED_KEY.encode()), path.read_bytes()):
             with open(path, "r+b") as file:
@@ -39,7 +35,7 @@ def waive_damaged_write(cluster, hub, tablet):
         "the remedy",
     )
     wait_until(lambda: hub.run_command(*command[1].split(), check=False).returncode == 0, "the waiver", interval=1)
-    wait_until_confirmed(hub, ids[-1])
+    hub.wait_until_confirmed(ids[-1])
 
 
 def check_later_work(cluster):
@@ -49,8 +45,8 @@ def check_later_work(cluster):
     if IS_CONTROL:
         pass_periods(hub, 1)
 
-    def write_stock(node, kind, item, query="?wait=confirmed", **fields):
-        return node.write_operation({"type": f"stock.{kind}", "site": "south", "item": item, **fields}, query)["id"]
+    def write_stock(node, kind, item, wait="confirmed", **fields):
+        return node.write_operation({"type": f"stock.{kind}", "site": "south", "item": item, **fields}, wait=wait)["id"]
 
     for item in ["rice", "oil", "soap"]:
         write_stock(hub, "receive", item, quantity=500)
@@ -58,22 +54,22 @@ def check_later_work(cluster):
     advance_clocks(cluster.nodes, 3600)
     hub.run_command("amend", write_stock(hub, "receive", "rice", quantity=1000), "--quantity", "100", "--wait")
     hub.write_operation(
-        {"type": "entry.reverse", "id": write_stock(hub, "issue", "oil", quantity=500)}, "?wait=confirmed"
+        {"type": "entry.reverse", "id": write_stock(hub, "issue", "oil", quantity=500)}, wait="confirmed"
     )
     violations = [
         f"{item} is not {expected} without a flag: {row}"
         for item, expected in [("rice", 600), ("oil", 500)]
-        if (row := get_stock_row(hub, "south", item))["quantity"] != expected or row.get("needs_recount")
+        if (row := hub.get_stock_row("south", item))["quantity"] != expected or row.get("needs_recount")
     ]
 
     cluster.wait_until_synchronized(hub, [tablet])
     cluster.network.partition_nodes([tablet], [hub])
     write_stock(hub, "count", "soap", counted=490)
     advance_clocks(cluster.nodes, 3600)
-    count_id = write_stock(tablet, "count", "soap", "", counted=480)
+    count_id = write_stock(tablet, "count", "soap", wait=None, counted=480)
     cluster.network.heal_partitions()
-    wait_until_confirmed(hub, count_id)
-    wait_until(lambda: not get_stock_row(hub, "south", "soap").get("needs_recount"), "the reconcile")
+    hub.wait_until_confirmed(count_id)
+    wait_until(lambda: not hub.get_stock_row("south", "soap").get("needs_recount"), "the reconcile")
     if not poll_until(lambda: not hub.get_json("/v1/conflicts")["items"], 15):
         violations.append(
             f"the leader has decided the row, and its conflict stays open: {hub.get_json('/v1/conflicts')['items']}"
@@ -81,4 +77,4 @@ def check_later_work(cluster):
     return violations
 
 
-run_scenario(check_later_work)
+run_mesh_scenario(check_later_work)

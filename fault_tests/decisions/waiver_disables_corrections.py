@@ -4,7 +4,11 @@ After a waiver, a row is counted at 500. An hour later, two nodes that have that
 the conflict. With --control, there is no waiver.
 """
 
-from fault_tests.harness.fleet_support import *
+from fault_tests.harness.clocks import advance_clocks
+from fault_tests.harness.damage import waive_damaged_write
+from fault_tests.harness.mesh import run_mesh_scenario
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.waiting import poll_until
 
 
 def check_correction(cluster):
@@ -13,25 +17,27 @@ def check_correction(cluster):
     if not IS_CONTROL:
         waive_damaged_write(cluster, hub, tablet)
 
-    def write_stock(node, kind, query="?wait=confirmed", **fields):
-        return node.write_operation({"type": f"stock.{kind}", "site": "north", "item": "rice", **fields}, query)["id"]
+    def write_stock(node, kind, wait="confirmed", **fields):
+        return node.write_operation({"type": f"stock.{kind}", "site": "north", "item": "rice", **fields}, wait=wait)[
+            "id"
+        ]
 
     write_stock(hub, "receive", quantity=500)
     write_stock(hub, "count", counted=500)
     cluster.wait_until_synchronized(hub, [tablet])
     advance_clocks(cluster.nodes, 3600)
     cluster.network.partition_nodes([tablet], [hub])
-    conflict_id = write_stock(tablet, "issue", "", quantity=300)
+    conflict_id = write_stock(tablet, "issue", wait=None, quantity=300)
     write_stock(hub, "issue", quantity=250)
     cluster.network.heal_partitions()
-    wait_until_confirmed(hub, conflict_id)
+    hub.wait_until_confirmed(conflict_id)
     write_stock(hub, "receive", quantity=200)
     hub.run_command("conflicts", "correct", conflict_id, "--wait")
 
     # The leader may reconcile the row.
-    if poll_until(lambda: get_stock_row(hub, "north", "rice")["quantity"] == 150, 30, 0.5):
+    if poll_until(lambda: hub.get_stock_row("north", "rice")["quantity"] == 150, 30, 0.5):
         return []
-    return [f"expected 500 - 250 - 300 + 200 = 150: {get_stock_row(hub, 'north', 'rice')}"]
+    return [f"expected 500 - 250 - 300 + 200 = 150: {hub.get_stock_row('north', 'rice')}"]
 
 
-run_scenario(check_correction)
+run_mesh_scenario(check_correction)

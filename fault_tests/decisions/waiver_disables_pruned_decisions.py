@@ -4,7 +4,14 @@ After a waiver, a clerk counts two rows, and an hour later mistypes a receipt an
 entries amends and reverses them. With --control, there is no waiver. With --on-hub, the hub decides them, which passes.
 """
 
-from fault_tests.harness.fleet_support import *
+import sys
+
+from fault_tests.harness.aging import start_device_from_snapshot
+from fault_tests.harness.clocks import advance_clocks
+from fault_tests.harness.damage import waive_damaged_write
+from fault_tests.harness.mesh import run_mesh_scenario
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.waiting import poll_until
 
 
 def check_decisions(cluster):
@@ -16,7 +23,7 @@ def check_decisions(cluster):
 
     def write_stock(kind, item, **fields):
         operation = {"type": f"stock.{kind}", "site": "north", "item": item, **fields}
-        return hub.write_operation(operation, "?wait=confirmed")["id"]
+        return hub.write_operation(operation, wait="confirmed")["id"]
 
     for item in ["rice", "oil"]:
         write_stock("receive", item, quantity=500)
@@ -33,11 +40,11 @@ def check_decisions(cluster):
         return [
             f"{item} is not {expected} without a flag: {row}"
             for item, expected in [("rice", 600), ("oil", 500)]
-            if (row := get_stock_row(hub, "north", item))["quantity"] != expected or row.get("needs_recount")
+            if (row := hub.get_stock_row("north", item))["quantity"] != expected or row.get("needs_recount")
         ]
 
     poll_until(lambda: not list_violations(), 30, 0.5)  # The leader may reconcile the rows.
     return list_violations()
 
 
-run_scenario(check_decisions)
+run_mesh_scenario(check_decisions)

@@ -3,7 +3,10 @@
 The file has no column `protected`. --control writes the same change as an `item.set` without `protected`.
 """
 
-from fault_tests.harness.rights_support import *
+from fault_tests.harness.fleet import run_fleet_scenario
+from fault_tests.harness.operations import build_stock
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.scenario import check_condition
 
 SHELF_QUANTITY = 10
 
@@ -23,13 +26,13 @@ def run_test(fleet):
         (fleet.root / "items.csv").write_text("item,barcode\ninsulin,04006381333931\n")
         print(laptop.run_command("import", "items", str(fleet.root / "items.csv")).stdout.strip())
     fleet.connect(laptop, first, second)
-    items, conflicts = hub.list_items("items", view="confirmed"), hub.list_items("conflicts")
+    items, conflicts = hub.list_items("/v1/items", view="confirmed"), hub.list_items("/v1/conflicts")
     fleet.disconnect(first, second)
     quantities = [node.issue_maximum("depot", "insulin", SHELF_QUANTITY, completed=True)[0] for node in (first, second)]
-    fleet.check_condition(
+    check_condition(
         items[0]["protected"] and sum(quantities) <= SHELF_QUANTITY,
         f"confirmed catalogue: {items}; conflicts: {conflicts}; offline issues of {SHELF_QUANTITY} units: {quantities}",
     )
 
 
-run_scenario(run_test)
+run_fleet_scenario(run_test)

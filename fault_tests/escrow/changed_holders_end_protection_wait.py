@@ -5,7 +5,13 @@ moves it to another site. With --join, both tablets are unlimited, and the admin
 With --control, the admin changes nothing.
 """
 
-from fault_tests.harness.shelves_support import *
+import sys
+
+from fault_tests.harness.escrow import check_issued_total, protect_existing_stock
+from fault_tests.harness.fleet import run_fleet_scenario
+from fault_tests.harness.operations import build_stock
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.waiting import PLANNING_SECONDS
 
 
 def run_test(fleet):
@@ -22,4 +28,4 @@ def run_test(fleet):
     check_issued_total(fleet, 100, [tablet])
 
 
-run_scenario(run_test)
+run_fleet_scenario(run_test)

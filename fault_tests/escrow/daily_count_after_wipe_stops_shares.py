@@ -5,7 +5,14 @@ the tablet's first issue under a new client key flags the row, which stops every
 With --control, the tablet keeps its disk.
 """
 
-from fault_tests.harness.clerks_support import *
+import shutil
+
+from fault_tests.harness.clock_fleet import run_clock_scenario
+from fault_tests.harness.clocks import HOUR_SECONDS
+from fault_tests.harness.operations import build_protection, build_stock
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.scenario import check_condition
+from fault_tests.harness.waiting import RECONCILE_SECONDS, poll_until
 
 
 def run_test(fleet):
@@ -25,15 +32,15 @@ def run_test(fleet):
     for day in range(1, 6):
         other.write_count("north", "insulin", shelf_quantity)
         fleet.connect(*tablets, idle_seconds=5)
-        fleet.advance_time(HOUR)
-        tablet.send_request("POST", "/v1/operations", issue, {"Idempotency-Key": f"day-{day}"})
+        fleet.advance_time(HOUR_SECONDS)
+        tablet.call_api("POST", "/v1/operations", issue, {"Idempotency-Key": f"day-{day}"})
         fleet.connect(*tablets, idle_seconds=RECONCILE_SECONDS)
         is_issued = other.try_operation(issue) is not None
         shelf_quantity -= 5 + 5 * is_issued
         stopped_days += [] if is_issued else [day]
-        fleet.advance_time(23 * HOUR)
+        fleet.advance_time(23 * HOUR_SECONDS)
     # One recount may be needed to rule out a lost attempt.
-    fleet.check_condition(len(stopped_days) <= 1, f"the other tablet could not issue on the days {stopped_days}")
+    check_condition(len(stopped_days) <= 1, f"the other tablet could not issue on the days {stopped_days}")
 
 
-run_scenario(run_test)
+run_clock_scenario(run_test)

@@ -6,7 +6,10 @@ In the control, a second tablet is limited to camp-1, and each of the two issues
 
 import time
 
-from fault_tests.harness.rollout_support import IS_CONTROL, require, run_script, wait_until
+from fault_tests.harness.hosts import run_hosts_scenario
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.scenario import require_setup
+from fault_tests.harness.waiting import poll_until
 
 
 def check_promise(network):
@@ -18,8 +21,8 @@ def check_promise(network):
     ]
     (network.directory / "items.csv").write_text("item,name,protected\ninsulin,Insulin,yes\n")
     (network.directory / "sites.csv").write_text("site,name,escrow_owner\ncamp-1,Camp One,tablet-1\n")
-    hub.run("import", "sites", "sites.csv")
-    hub.run("import", "items", "items.csv")
+    hub.run_command("import", "sites", "sites.csv")
+    hub.run_command("import", "items", "items.csv")
 
     def has_escrow(tablet):
         rows = tablet.run_json("sites", "--view", "confirmed")["items"]
@@ -29,20 +32,22 @@ def check_promise(network):
             and tablet.run_json("items", "--view", "confirmed")["items"]
         )
 
-    require(wait_until(lambda: all(map(has_escrow, tablets))), "the policies did not arrive")
+    require_setup(
+        poll_until(lambda: all(map(has_escrow, tablets)), 30, interval=0.3, ignore=()), "the policies did not arrive"
+    )
     time.sleep(5)
     site.set_uplink(False)
     stock = {"site": "camp-1", "item": "insulin", "lot": "A17"}
-    tablets[0].write({"type": "stock.receive", "quantity": 100, **stock})
+    tablets[0].write_operation({"type": "stock.receive", "quantity": 100, **stock})
     time.sleep(10)
-    print(tablets[0].run("reservations").stdout)
+    print(tablets[0].run_command("reservations").stdout)
     holders = [row["holder"] for row in tablets[0].run_json("reservations")["items"]]
     issue = {"type": "stock.issue", "quantity": 60 // len(tablets), "completed": True, **stock}
-    errors = [tablet.write(issue, check=False).get("error") for tablet in tablets]
+    errors = [tablet.write_operation(issue, check=False).get("error") for tablet in tablets]
     print(errors)
     foreign_holders = sorted(set(holders) - {tablet.name for tablet in tablets})
     if foreign_holders or any(errors):
         return f"camp-1's insulin is reserved for {foreign_holders}; its issue of 60 of 100 got {errors}"
 
 
-run_script(check_promise)
+run_hosts_scenario(check_promise)

@@ -6,14 +6,22 @@ again, and one bit flips in a checkpoint header of its history, before the issue
 With --control, no bit flips.
 """
 
-from fault_tests.harness.disks_support import *
+import time
+
+from fault_tests.harness.aging import put_rows
+from fault_tests.harness.damage import find_checkpoint_offset
+from fault_tests.harness.deployment import disconnect_device, start_proxied_device, start_proxied_hubs
+from fault_tests.harness.escrow import grant_share, issue_guaranteed
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.scenario import run_scenario
+from fault_tests.harness.volume import flip_bit
 
 
 def check_damage(root):
-    (hub,) = start_hubs(root)
-    device = start_device(root, "tablet", [hub], site="north")
+    (hub,) = start_proxied_hubs(root)
+    device = start_proxied_device(root, "tablet", [hub], site="north")
     # The only member of a site gets every unit, so no refill follows its issue.
-    write_confirmed(hub, {"type": "member.set_sites", "member": device.name, "sites": ["north"]})
+    hub.confirm_operations({"type": "member.set_sites", "member": device.name, "sites": ["north"]})
     issue = grant_share(hub, device)
     if issue["quantity"] != 100:
         raise RuntimeError(f"the share has {issue['quantity']} of 100 units")
@@ -21,19 +29,19 @@ def check_damage(root):
     (history_path,) = (device.data_directory / "history").glob("*.active")
     start_offset = history_path.stat().st_size
     disconnect_device(device)
-    device.put_rows("form", 4000, 120, query="", batch_size=1)
+    put_rows(device, "form", 4000, value_bytes=120, wait=None, batch_size=1)
     first_receipt = issue_guaranteed(device, issue)
     device.set_connected(True)
     first_receipt = device.send_request("GET", f"/v1/operations/{first_receipt['id']}?wait=confirmed")[1]
     if first_receipt["status"] != "confirmed":
         raise RuntimeError(f"the first issue is not confirmed: {first_receipt}")
     wal_paths = list((device.data_directory / "wal").glob("*.wal"))
-    neighbour = start_device(root, "laptop", [hub], site="north", other_peers=[device])
-    neighbour.proxies[0][1].set_connected(False)
+    neighbour = start_proxied_device(root, "laptop", [hub], site="north", other_peers=[device])
+    neighbour.proxies[0].set_open(False)
     for batch_index in range(40):
         if not any(path.exists() for path in wal_paths):
             break
-        neighbour.put_rows(f"other/{batch_index}", 500, 1000)
+        put_rows(neighbour, f"other/{batch_index}", 500, value_bytes=1000)
         time.sleep(0.3)
     else:
         raise RuntimeError("the device has not compacted its write-ahead log")
@@ -44,7 +52,7 @@ def check_damage(root):
         flip_bit(history_path, find_checkpoint_offset(history_path, start_offset))
     device.start_process().wait_until_ready(needs_quorum=False)
     print(device.describe_status())
-    code, body = device.write_operations([issue])
+    code, body = device.send_operations([issue])
     print(code, body)
     if code != 200:
         return []
@@ -53,7 +61,7 @@ def check_damage(root):
     return [
         (
             f"all 100 units were issued, the last {issue['quantity']} as {first_receipt}; the device issued those again as "
-            f"{body['items'][0]}, which became {receipt}; stock is {hub.list_items('/v1/stock?view=confirmed')}"
+            f"{body['items'][0]}, which became {receipt}; stock is {hub.list_items('/v1/stock?view=confirmed', limit=10000)}"
         )
     ]
 

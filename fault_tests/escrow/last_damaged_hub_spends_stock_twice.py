@@ -5,13 +5,24 @@ that issue on, and the other two hubs are restored from older backups. All reboo
 `trust-disk --accept-data-loss` on each hub, last on hub-0. With --control, hub-0 is the first.
 """
 
-from fault_tests.harness.operators_support import *
+import time
+
+from fault_tests.harness.aging import add_checkpoints, put_rows
+from fault_tests.harness.damage import find_checkpoint_offset
+from fault_tests.harness.deployment import start_proxied_hubs, start_site_device, wait_for_automatic_writes
+from fault_tests.harness.escrow import check_second_issue, grant_share
+from fault_tests.harness.operations import build_movement
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.recovery import back_up_hub
+from fault_tests.harness.scenario import run_scenario
+from fault_tests.harness.volume import flip_bit
+from fault_tests.harness.waiting import CONNECTION_ERRORS, poll_until
 
 
 def check_damage(root):
-    hub, *other_hubs = hubs = start_hubs(root, 3)
+    hub, *other_hubs = hubs = start_proxied_hubs(root, 3)
     device = start_site_device(root, "tablet", hub)
-    write_confirmed(hub, {"type": "site.set", "site": "north", "escrow_owner": hub.name})
+    hub.confirm_operations({"type": "site.set", "site": "north", "escrow_owner": hub.name})
     issue = grant_share(hub, device)
     for node in other_hubs:
         back_up_hub(node, root / f"{node.name}-backup")
@@ -19,12 +30,12 @@ def check_damage(root):
     history_path = max((hub.data_directory / "history").glob("*.active"))
     start_offset = history_path.stat().st_size
     add_checkpoints(device, 3)
-    first_receipt = write_confirmed(device, build_movement("issue", 100, override_escrow=True))
+    first_receipt = device.confirm_operations(build_movement("issue", 100, override_escrow=True))
     wal_paths = list((hub.data_directory / "wal").glob("*.wal"))
     for batch_index in range(100):
         if not any(path.exists() for path in wal_paths):
             break
-        device.put_rows(f"other/{batch_index}", 500, 1000)
+        put_rows(device, f"other/{batch_index}", 500, value_bytes=1000)
     else:
         raise RuntimeError("the hub has not compacted its write-ahead log")
     checkpoint_count = hub.get_status()["checkpoint_count"]
@@ -32,17 +43,21 @@ def check_damage(root):
         node.reboot_machine()
     flip_bit(history_path, find_checkpoint_offset(history_path, start_offset))
     for node in other_hubs:
-        replace_directory(node, root / f"{node.name}-backup")
+        node.restore_backup(root / f"{node.name}-backup")
     for node in hubs:
         node.start_process()
     time.sleep(8)
     for node in hubs if IS_CONTROL else reversed(hubs):
         print(node.name, node.run_command("confirmer", "trust-disk", "--accept-data-loss").stdout)
         time.sleep(5)
-    if [row["quantity"] for row in hub.wait_until_ready().list_items("/v1/stock?view=confirmed")] != [100]:
+    if [row["quantity"] for row in hub.wait_until_ready().list_items("/v1/stock?view=confirmed", limit=10000)] != [100]:
         raise RuntimeError("the hubs have not lost the issue")
     add_checkpoints(hub, checkpoint_count)
-    is_flagged = poll_until(lambda: hub.list_items("/v1/stock?view=confirmed")[0].get("needs_recount"), 30)
+    is_flagged = poll_until(
+        lambda: hub.list_items("/v1/stock?view=confirmed", limit=10000)[0].get("needs_recount"),
+        30,
+        ignore=CONNECTION_ERRORS,
+    )
     return ([] if is_flagged else ["the row has no `needs_recount`"]) + check_second_issue(hub, issue, first_receipt)
 
 

@@ -4,7 +4,11 @@ An admin's laptop protects an item offline. Before that entry reaches the hub, t
 disconnects. With --control, tablet-1 is enrolled before the laptop disconnects.
 """
 
-from fault_tests.harness.shelves_support import *
+from fault_tests.harness.escrow import check_issued_total
+from fault_tests.harness.fleet import run_fleet_scenario
+from fault_tests.harness.operations import build_protection, build_stock
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.waiting import PLANNING_SECONDS
 
 
 def run_test(fleet):
@@ -23,4 +27,4 @@ def run_test(fleet):
     check_issued_total(fleet, 0, [offline_tablet, tablet])
 
 
-run_scenario(run_test)
+run_fleet_scenario(run_test)

@@ -5,7 +5,11 @@ admin then enrols a spare laptop, which never starts, and later removes it. That
 so the tablet must keep issuing. With --control, `north` has a second tablet, so that the owner has granted a share.
 """
 
-from fault_tests.harness.shelves_support import *
+from fault_tests.harness.fleet import run_fleet_scenario
+from fault_tests.harness.operations import build_protection, build_stock
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.scenario import check_condition
+from fault_tests.harness.waiting import PLANNING_SECONDS, wait_until
 
 
 def run_test(fleet):
@@ -18,13 +22,13 @@ def run_test(fleet):
     wait_until(lambda: owner.write_confirmed(issue), "the first protected issue")
 
     laptop = fleet.create_node("spare-laptop")
-    laptop.initialize("--database", fleet.hub.database_id)
+    laptop.initialize(fleet.hub)
     fleet.hub.run_command("member", "add", laptop.public_key, "--name", laptop.name, "--role=writer")
     fleet.connect(*devices, idle_seconds=PLANNING_SECONDS)
-    fleet.check_condition(owner.try_operation(issue), "the owner issues after the enrolment")
+    check_condition(owner.try_operation(issue), "the owner issues after the enrolment")
     fleet.hub.run_command("member", "remove", laptop.name)
     fleet.connect(*devices, idle_seconds=PLANNING_SECONDS)
-    fleet.check_condition(owner.try_operation(issue), "the owner issues after the removal")
+    check_condition(owner.try_operation(issue), "the owner issues after the removal")
 
 
-run_scenario(run_test)
+run_fleet_scenario(run_test)

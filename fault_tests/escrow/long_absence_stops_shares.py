@@ -4,7 +4,13 @@ A count finds a shortage of 10. The tablet, whose clock is 25 s slow, then reach
 every hour. Options: --hours=N for the absence, --clock-error=SECONDS. With --control, the absence lasts one day.
 """
 
-from fault_tests.harness.trucks_support import *
+import time
+
+from fault_tests.harness.clock_fleet import run_clock_scenario
+from fault_tests.harness.clocks import HOUR_SECONDS
+from fault_tests.harness.operations import build_protection, build_stock
+from fault_tests.harness.options import IS_CONTROL, get_option
+from fault_tests.harness.scenario import check_condition
 
 ABSENCE_HOURS = 24 if IS_CONTROL else int(get_option("hours", 92))
 
@@ -20,16 +26,16 @@ def run_test(fleet):
     fleet.connect(tablet, idle_seconds=4)
     fleet.disconnect(tablet)
     time.sleep(3)
-    fleet.advance_time(ABSENCE_HOURS * HOUR)
+    fleet.advance_time(ABSENCE_HOURS * HOUR_SECONDS)
     shelf_quantity, refusal_count = 990, 0
     for _ in range(4):
-        fleet.advance_time(HOUR)
+        fleet.advance_time(HOUR_SECONDS)
         if tablet.try_operation(build_stock("issue", "north", "insulin", 5)):
             shelf_quantity -= 5
         else:
             refusal_count += 1
             tablet.write_count("north", "insulin", shelf_quantity)
-    fleet.check_condition(not refusal_count, f"{refusal_count} of 4 issues were refused, each followed by a recount")
+    check_condition(not refusal_count, f"{refusal_count} of 4 issues were refused, each followed by a recount")
 
 
-run_scenario(run_test)
+run_clock_scenario(run_test)

@@ -4,21 +4,37 @@ The share is granted on an abandoned chain of 200 checkpoints, and merged into a
 the share offline, and is wiped. With --control, the chosen chain is the longer one, and the row is counted and shared again.
 """
 
-from fault_tests.harness.storage_support import *
+import shutil
+
+from fault_tests.harness.aging import add_checkpoints
+from fault_tests.harness.api import wait_until_synchronized
+from fault_tests.harness.deployment import (
+    disconnect_device,
+    start_proxied_hubs,
+    start_site_device,
+    wait_for_automatic_writes,
+)
+from fault_tests.harness.escrow import check_second_issue, grant_share
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.recovery import back_up_hub, restore_only_hub
+from fault_tests.harness.scenario import run_scenario
+from fault_tests.harness.waiting import CONNECTION_ERRORS, wait_until
 
 
 def try_offline_issue(hub, device, issue):
     """Returns the receipt of `issue`, or None while `device` lacks a confirmed share that it may spend."""
     device.set_connected(True)
-    wait_until_synchronized(hub, device)
-    if hub.list_items("/v1/stock?view=confirmed")[0].get("needs_recount"):
-        write_confirmed(hub, {"type": "stock.count", "site": "north", "item": "insulin", "counted": 100})
+    wait_until_synchronized([hub, device])
+    if hub.list_items("/v1/stock?view=confirmed", limit=10000)[0].get("needs_recount"):
+        hub.confirm_operations({"type": "stock.count", "site": "north", "item": "insulin", "counted": 100})
         return None
     disconnect_device(device)
-    confirmed, latest = (device.list_items(f"/v1/reservations?view={view}") for view in ("confirmed", "latest"))
+    confirmed, latest = (
+        device.list_items(f"/v1/reservations?view={view}", limit=10000) for view in ("confirmed", "latest")
+    )
     if not latest or confirmed != latest:
         return None
-    code, body = device.write_operations([issue])
+    code, body = device.send_operations([issue])
     if code == 409:
         return None
     if code != 200 or not body["items"][0]["guaranteed"]:
@@ -27,12 +43,12 @@ def try_offline_issue(hub, device, issue):
 
 
 def check_wipe(root):
-    (hub,) = start_hubs(root)
+    (hub,) = start_proxied_hubs(root)
     device = start_site_device(root, "tablet", hub)
     back_up_hub(hub, root / "backup")
     add_checkpoints(hub, 200)
     issue = grant_share(hub, device)
-    wait_until_synchronized(hub, device)
+    wait_until_synchronized([hub, device])
     device.run_command("bundle", "export", str(root / "lost.kumo"))
     device.stop_process()
 
@@ -43,7 +59,9 @@ def check_wipe(root):
     device.start_process().wait_until_ready()
     wait_for_automatic_writes(hub, device)
     issue["before_count"] = []
-    first_receipt = wait_until(lambda: try_offline_issue(hub, device, issue), "a guaranteed issue", timeout=180)
+    first_receipt = wait_until(
+        lambda: try_offline_issue(hub, device, issue), "a guaranteed issue", timeout=180, ignore=CONNECTION_ERRORS
+    )
     shutil.rmtree(device.stop_process().data_directory)
     device.set_connected(True)
     device.start_process().wait_until_ready()

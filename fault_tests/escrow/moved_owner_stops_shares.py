@@ -3,7 +3,11 @@
 --control: the owner keeps the site.
 """
 
-from fault_tests.harness.record_support import *
+from fault_tests.harness.fleet import run_fleet_scenario
+from fault_tests.harness.operations import build_protection, build_stock
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.scenario import check_condition
+from fault_tests.harness.waiting import poll_until
 
 
 def run_test(fleet):
@@ -18,7 +22,7 @@ def run_test(fleet):
     fleet.connect(owner, tablet, idle_seconds=0)
     receipts = [node.try_operation(build_stock("issue", "north", "insulin", 1)) for node in (tablet, owner, hub)]
     print(f"problems: {[node.get_json('/v1/status')['problems'] for node in (tablet, owner, hub)]}")
-    fleet.check_condition(any(receipts), f"issues of 1 of 100 units by the tablet, the owner and the admin: {receipts}")
+    check_condition(any(receipts), f"issues of 1 of 100 units by the tablet, the owner and the admin: {receipts}")
 
 
-run_scenario(run_test)
+run_fleet_scenario(run_test)

@@ -3,7 +3,11 @@
 --control: the owner stays.
 """
 
-from fault_tests.harness.record_support import *
+from fault_tests.harness.fleet import run_fleet_scenario
+from fault_tests.harness.operations import build_protection, build_stock
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.scenario import check_condition
+from fault_tests.harness.waiting import wait_until
 
 
 def run_test(fleet):
@@ -22,7 +26,7 @@ def run_test(fleet):
         owner.write_operation({"type": "site.set", "site": "north", "escrow_owner": "tablet"})
         wait_until(
             lambda: any(
-                (entry.get("operation") or {}).get("owner") == "tablet" for entry in owner.list_items("history")
+                (entry.get("operation") or {}).get("owner") == "tablet" for entry in owner.list_items("/v1/history")
             ),
             "the transfer to the tablet",
         )
@@ -30,7 +34,7 @@ def run_test(fleet):
     fleet.connect(owner)
     fleet.connect(owner, tablet)
     receipt, row = hub.get_receipt(receipt), hub.get_stock_row("north", "insulin")
-    fleet.check_condition(receipt["outcome"] == "applied", f"an issue of 10 from a share of 30: {receipt}; {row}")
+    check_condition(receipt["outcome"] == "applied", f"an issue of 10 from a share of 30: {receipt}; {row}")
 
 
-run_scenario(run_test)
+run_fleet_scenario(run_test)

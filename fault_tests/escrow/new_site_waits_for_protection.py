@@ -4,7 +4,11 @@
 gets its first delivery afterwards. Its tablet must get a share. With --control, only one camp has insulin.
 """
 
-from fault_tests.harness.shelves_support import *
+from fault_tests.harness.fleet import run_fleet_scenario
+from fault_tests.harness.operations import build_protection, build_stock
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.scenario import check_condition
+from fault_tests.harness.waiting import PLANNING_SECONDS, poll_until
 
 
 def run_test(fleet):
@@ -17,7 +21,7 @@ def run_test(fleet):
     fleet.hub.write_confirmed(build_stock("receive", "north", "insulin", 100))
     fleet.connect(tablet, idle_seconds=PLANNING_SECONDS)
     poll_until(lambda: tablet.get_reserved_quantities("confirmed"), 20)
-    fleet.check_condition(tablet.try_operation(build_stock("issue", "north", "insulin", 1)), "the tablet issues 1 unit")
+    check_condition(tablet.try_operation(build_stock("issue", "north", "insulin", 1)), "the tablet issues 1 unit")
 
 
-run_scenario(run_test)
+run_fleet_scenario(run_test)

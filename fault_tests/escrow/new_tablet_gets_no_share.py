@@ -3,7 +3,11 @@
 --control enrols it before the delivery.
 """
 
-from fault_tests.harness.rights_support import *
+from fault_tests.harness.fleet import run_fleet_scenario
+from fault_tests.harness.operations import build_protection, build_stock
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.scenario import check_condition
+from fault_tests.harness.waiting import poll_until
 
 
 def run_test(fleet):
@@ -18,8 +22,10 @@ def run_test(fleet):
     receipt = second.try_operation(build_stock("issue", "north", "insulin", 1))
     if not receipt:
         hub.try_operation(build_stock("reserve", "north", "insulin", 1, reservation="for-second", holder="second"))
-        hub.try_operation({"type": "stock.release", "reservation": hub.list_items("reservations")[0]["reservation"]})
-    fleet.check_condition(receipt, f"issue of 1 of 100 units: {receipt}; shares: {hub.get_reserved_quantities()}")
+        hub.try_operation(
+            {"type": "stock.release", "reservation": hub.list_items("/v1/reservations")[0]["reservation"]}
+        )
+    check_condition(receipt, f"issue of 1 of 100 units: {receipt}; shares: {hub.get_reserved_quantities()}")
 
 
-run_scenario(run_test)
+run_fleet_scenario(run_test)

@@ -4,12 +4,19 @@ The owner is an admin's tablet that is limited to its site, and that protected t
 `--control` upgrades the owner too.
 """
 
-from fault_tests.harness.upgrades_support import *
+import time
+
+from fault_tests.harness.fleet import run_fleet_scenario
+from fault_tests.harness.operations import build_protection, build_stock
+from fault_tests.harness.options import IS_CONTROL, OLD_BINARIES
+from fault_tests.harness.scenario import check_condition
+from fault_tests.harness.upgrades import upgrade_node
+from fault_tests.harness.waiting import wait_until
 
 
 def run_fleet(fleet):
-    hub, create_node = fleet.hub, fleet.create_node
-    fleet.create_node = lambda name: create_node(name, OLD_BINARY)
+    hub = fleet.hub
+    fleet.device_binary = OLD_BINARIES["0.3.0"]
     owner = fleet.add_device("owner", ["north"], roles=("admin", "writer"))
     holder = fleet.add_device("holder", ["north"])
     # This device keeps the database at rules 5.
@@ -25,10 +32,10 @@ def run_fleet(fleet):
     for _ in range(80):
         shares.append(holder.get_reserved_quantities().get("holder", 0))
         time.sleep(0.25)
-    entries = hub.list_items("history", **{"from": length})
+    entries = hub.list_items("/v1/history", **{"from": length})
     print([(entry["writer"], entry["operation"]["type"]) for entry in entries[:6]])
-    fleet.check_condition(len(entries) < 3, f"the idle fleet wrote {len(entries)} entries in 20 s")
-    fleet.check_condition(all(shares), f"the holder had no share in {shares.count(0)} of {len(shares)} reads")
+    check_condition(len(entries) < 3, f"the idle fleet wrote {len(entries)} entries in 20 s")
+    check_condition(all(shares), f"the holder had no share in {shares.count(0)} of {len(shares)} reads")
 
 
-run_scenario(run_fleet, OLD_BINARY)
+run_fleet_scenario(run_fleet, OLD_BINARIES["0.3.0"])

@@ -4,7 +4,41 @@ A row is counted at 100. An hour later, an offline tablet issues 50, which a hol
 periods pass, and the item becomes protected. With --waiver, an unrelated write is waived instead. With --control, neither happens.
 """
 
-from fault_tests.harness.upgrades_support import *
+import re
+import sys
+
+from fault_tests.harness.aging import advance_short_periods
+from fault_tests.harness.clocks import advance_clocks
+from fault_tests.harness.damage import DAMAGED_VALUE
+from fault_tests.harness.fleet import run_fleet_scenario
+from fault_tests.harness.operations import build_protection, build_stock
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.scenario import check_condition
+from fault_tests.harness.waiting import PLANNING_SECONDS, wait_until
+
+
+def waive_offline_write(fleet, device, later_operation):
+    """Damages both copies of an offline write of `device` that `later_operation` follows, and runs the advised waiver."""
+    fleet.disconnect(device)
+    device.put_value("note", "first")
+    device.put_value("note", DAMAGED_VALUE)
+    receipt = device.write_operation(later_operation)
+    device.stop_process()
+    for path in [*(device.directory / "data/wal").iterdir(), device.directory / "data/integrity/synced-end"]:
+        for match in re.finditer(DAMAGED_VALUE.encode(), path.read_bytes()):
+            with open(path, "r+b") as file:
+                file.seek(match.start())
+                file.write(b"\0")
+    device.proxy.is_open = True
+    device.start_process()
+    command = wait_until(
+        lambda: re.search(r"kumo (log waive \w+ --keep [-,0-9]+)", " ".join(device.get_json("/v1/status")["problems"])),
+        "the advice to waive",
+    )
+    wait_until(lambda: fleet.hub.run_command(*command[1].split(), check=False).returncode == 0, "the waiver")
+    wait_until(lambda: fleet.hub.get_receipt(receipt)["status"] == "confirmed", "the later write")
+    device.run_command("storage", "acknowledge-loss")
+    fleet.connect(device, idle_seconds=0)
 
 
 def run_test(fleet):
@@ -18,12 +52,12 @@ def run_test(fleet):
     tablets[0].write_operation(build_stock("issue", "north", "insulin", 50))
     fleet.connect(*tablets, idle_seconds=0)
     hub.write_confirmed({"type": "lot.release", "hold": "check"})
-    if len(hub.list_items("conflicts")) != 1:
-        raise RuntimeError(f"expected one conflict, got {hub.list_items('conflicts')}")
+    if len(hub.list_items("/v1/conflicts")) != 1:
+        raise RuntimeError(f"expected one conflict, got {hub.list_items('/v1/conflicts')}")
     if "--waiver" in sys.argv and not IS_CONTROL:
-        waive_damaged_write(fleet, fleet.add_device("other", ["south"]), {"type": "kv.delete", "key": "note"})
+        waive_offline_write(fleet, fleet.add_device("other", ["south"]), {"type": "kv.delete", "key": "note"})
     elif not IS_CONTROL:
-        advance_periods(hub, 2)
+        advance_short_periods(hub, 2)
     hub.write_confirmed(build_protection("insulin"))
     fleet.connect(*tablets, idle_seconds=PLANNING_SECONDS)
     print(hub.get_stock_row("north", "insulin"))
@@ -32,7 +66,7 @@ def run_test(fleet):
         quantity, receipt = tablet.issue_maximum("north", "insulin", 100)
         print(f"{tablet.name} issued {quantity}: {receipt}")
         issued_quantity += quantity
-    fleet.check_condition(issued_quantity <= 100, f"the tablets issued {issued_quantity} of 100 units")
+    check_condition(issued_quantity <= 100, f"the tablets issued {issued_quantity} of 100 units")
 
 
-run_scenario(run_test)
+run_fleet_scenario(run_test)

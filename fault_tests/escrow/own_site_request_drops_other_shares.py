@@ -4,8 +4,12 @@ A truck's tablet has requested and received a share at a camp. Its own site then
 has stock from the start.
 """
 
-from fault_tests.harness.upgrades_support import *
-from fault_tests.promise_check.record_support import generate_public_key
+from fault_tests.harness.fleet import run_fleet_scenario
+from fault_tests.harness.operations import build_protection, build_stock
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.scenario import check_condition
+from fault_tests.harness.signing import generate_public_key
+from fault_tests.harness.waiting import PLANNING_SECONDS, wait_until
 
 
 def run_test(fleet):
@@ -13,7 +17,7 @@ def run_test(fleet):
     members = [
         {"name": f"idle-{index}", "public_key": generate_public_key(), "roles": ["writer"]} for index in range(70)
     ]
-    hub.send_request("POST", "/v1/members", members)
+    hub.call_api("POST", "/v1/members", members)
     hub.write_confirmed(build_protection("insulin"))
     hub.write_confirmed(build_stock("receive", "north", "insulin", 100))
     if IS_CONTROL:
@@ -25,7 +29,7 @@ def run_test(fleet):
     fleet.connect(truck, idle_seconds=PLANNING_SECONDS)
     fleet.disconnect(truck)
     receipt = truck.try_operation(build_stock("issue", "north", "insulin", 1))
-    fleet.check_condition(receipt, "the offline truck issues from its share at the camp")
+    check_condition(receipt, "the offline truck issues from its share at the camp")
 
 
-run_scenario(run_test)
+run_fleet_scenario(run_test)

@@ -3,7 +3,13 @@
 --control does not transfer the other site.
 """
 
-from fault_tests.harness.rights_support import *
+import time
+
+from fault_tests.harness.fleet import run_fleet_scenario
+from fault_tests.harness.operations import build_protection, build_stock
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.scenario import check_condition
+from fault_tests.harness.waiting import poll_until
 
 SITES = ["pharmacy", "store"]
 
@@ -18,20 +24,20 @@ def run_test(fleet):
     fleet.disconnect(owner, previous, tablet)
     if not IS_CONTROL:
         hub.write_confirmed({"type": "site.set", "site": "store", "escrow_owner": "owner"})
-    previous.import_bundle(hub)
+    previous.import_from(hub)
     time.sleep(3)
-    owner.import_bundle(previous)
-    owner.write_lines([build_stock("receive", site, "insulin", 30) for site in SITES])
+    owner.import_from(previous)
+    owner.write_operations([build_stock("receive", site, "insulin", 30) for site in SITES])
     poll_until(lambda: owner.get_reserved_quantities(site="pharmacy"), 70)
-    tablet.import_bundle(owner)
+    tablet.import_from(owner)
     status = owner.get_json("/v1/status")
     print(
-        f"sites: {owner.list_items('sites')}; status: { {field: status[field] for field in ('problems', 'warnings', 'notices')} }"
+        f"sites: {owner.list_items('/v1/sites')}; status: { {field: status[field] for field in ('problems', 'warnings', 'notices')} }"
     )
     receipt = tablet.try_operation(build_stock("issue", "pharmacy", "insulin", 1))
-    fleet.check_condition(
+    check_condition(
         receipt, f"issue of 1 of 30 units: {receipt}; shares: {owner.get_reserved_quantities(site='pharmacy')}"
     )
 
 
-run_scenario(run_test)
+run_fleet_scenario(run_test)

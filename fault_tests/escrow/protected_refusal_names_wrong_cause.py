@@ -3,17 +3,27 @@
 The tablet's share has all 600 vials of lot A17. In the control, the item is not protected.
 """
 
-from fault_tests.harness.rollout_support import IS_CONTROL, require, run_script, wait_until
+from fault_tests.harness.hosts import run_hosts_scenario
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.scenario import require_setup
+from fault_tests.harness.waiting import poll_until
 
 
 def check_promise(network):
     hub = network.create_hubs()[0]
     tablet = network.enrol_device(hub, "tablet", network.create_site("depot", 11), 11, "--site", "depot")
-    hub.write({"type": "item.set", "item": "insulin", "protected": not IS_CONTROL}, "--wait")
-    hub.write({"type": "stock.receive", "site": "depot", "item": "insulin", "lot": "A17", "quantity": 600}, "--wait")
+    hub.write_operation({"type": "item.set", "item": "insulin", "protected": not IS_CONTROL}, "--wait")
+    hub.write_operation(
+        {"type": "stock.receive", "site": "depot", "item": "insulin", "lot": "A17", "quantity": 600}, "--wait"
+    )
     expected_reserved = 0 if IS_CONTROL else 600
-    require(
-        wait_until(lambda: tablet.get_stock_row("depot", "insulin").get("reserved") == expected_reserved),
+    require_setup(
+        poll_until(
+            lambda: tablet.get_stock_row("depot", "insulin").get("reserved") == expected_reserved,
+            30,
+            interval=0.3,
+            ignore=(),
+        ),
         "no share arrived",
     )
     (network.directory / "lines.csv").write_text("item,quantity\ninsulin,20\n")
@@ -26,4 +36,4 @@ def check_promise(network):
         return f"the row without a lot has no stock, but the refusal is: {error['message']}"
 
 
-run_script(check_promise)
+run_hosts_scenario(check_promise)

@@ -4,7 +4,15 @@ An admin's laptop protects an item in a write that depends on a destroyed one, s
 100 units, and is then removed. With --wipe, it is wiped instead. With --control, the protection follows the waiver.
 """
 
-from fault_tests.harness.upgrades_support import *
+import re
+import shutil
+import sys
+
+from fault_tests.harness.fleet import run_fleet_scenario
+from fault_tests.harness.operations import build_protection, build_stock
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.scenario import check_condition
+from fault_tests.harness.waiting import PLANNING_SECONDS, wait_until
 
 
 def waive_dependency(fleet, laptop, operation):
@@ -12,7 +20,7 @@ def waive_dependency(fleet, laptop, operation):
     neighbour = fleet.add_device("neighbour", ["office"], relay=laptop)
     fleet.connect(laptop, neighbour, idle_seconds=0)
     fleet.disconnect(laptop)
-    lost_receipt = put_value(neighbour, "lost")
+    lost_receipt = neighbour.put_value("note", "lost")
     wait_until(lambda: laptop.get_receipt(lost_receipt), "the entry on the laptop")
     receipt = laptop.write_operation(operation)
     for node in (laptop, neighbour):
@@ -67,7 +75,7 @@ def run_test(fleet):
         quantity, receipt = device.issue_maximum("north", "insulin", 100)
         print(f"{device.name} issued {quantity}: {receipt}")
         issued_quantity += quantity
-    fleet.check_condition(issued_quantity <= 100, f"the tablets issued {issued_quantity} of 100 units")
+    check_condition(issued_quantity <= 100, f"the tablets issued {issued_quantity} of 100 units")
 
 
-run_scenario(run_test)
+run_fleet_scenario(run_test)

@@ -7,8 +7,18 @@ owners: an offline owner takes the unreserved stock of an item whose protection 
 """
 
 import collections
+import contextlib
+import random
+import shutil
+import signal
+import time
 
-from fault_tests.harness.trucks_support import *
+from fault_tests.harness.clock_fleet import run_clock_scenario
+from fault_tests.harness.clocks import HOUR_SECONDS
+from fault_tests.harness.operations import build_protection, build_stock
+from fault_tests.harness.options import IS_CONTROL, get_option
+from fault_tests.harness.scenario import check_condition
+from fault_tests.harness.waiting import RequestError
 
 FEATURES = get_option("features", "toggles,wipes,moves,joins,counts,deliveries,bundles").split(",")
 generator = random.Random(int(get_option("seed", 1)))
@@ -27,7 +37,7 @@ class Run:
         self.sites = {device.name: "north" for device in self.devices}
         item_count = int(get_option("items", 250))
         self.items = [Item(f"item-{index}", generator.choice(self.devices)) for index in range(item_count)]
-        fleet.hub.write_lines([build_stock("receive", "north", item.name, item.shelf) for item in self.items])
+        fleet.hub.write_operations([build_stock("receive", "north", item.name, item.shelf) for item in self.items])
         self.connect(*self.devices)
 
     def connect(self, *devices):
@@ -81,7 +91,7 @@ class Run:
         elif fault == "bundles":
             source = generator.choice([other for other in self.devices if other is not device])
             with contextlib.suppress(RequestError):
-                device.send_request("POST", "/v1/bundle", source.send_request("GET", "/v1/bundle"))
+                device.call_api("POST", "/v1/bundle", source.call_api("GET", "/v1/bundle"))
                 self.log_fault(f"{device.name} imports the bundle of {source.name}")
 
     def issue_goods(self, item, node):
@@ -114,7 +124,7 @@ class Run:
             self.issue_goods(item, generator.choice([node, node, item.early_device]))
         if item.shelf < 0 and not item.is_excluded:
             item.is_excluded = True
-            self.fleet.check_condition(False, f"=== {item.name} ({len(item.history)} events) has {item.shelf}")
+            check_condition(False, f"=== {item.name} ({len(item.history)} events) has {item.shelf}")
             print(*(text for _, text in sorted(item.history + self.faults)), sep="\n")
 
 
@@ -126,8 +136,8 @@ def run_test(fleet):
             if generator.random() < 0.25 and not item.is_excluded:
                 run.run_event(item)
         time.sleep(generator.choice((0, 1.2)))
-        fleet.advance_time(HOUR)
+        fleet.advance_time(HOUR_SECONDS)
     print(dict(run.counts), "excluded:", sum(item.is_excluded for item in run.items))
 
 
-run_scenario(run_test)
+run_clock_scenario(run_test)

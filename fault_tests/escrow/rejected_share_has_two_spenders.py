@@ -4,7 +4,11 @@ The camp is offline when its owner reserves a share for a tablet, which then lea
 and releases the hold after the owner's merge. --control writes no hold.
 """
 
-from fault_tests.harness.rights_support import *
+from fault_tests.harness.fleet import run_fleet_scenario
+from fault_tests.harness.operations import build_protection, build_stock
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.scenario import check_condition
+from fault_tests.harness.waiting import poll_until
 
 SHELF_QUANTITY = 20
 
@@ -19,7 +23,7 @@ def run_test(fleet):
 
     owner.write_operation(build_stock("receive", "north", "insulin", SHELF_QUANTITY, lot="L1"))
     poll_until(lambda: owner.get_reserved_quantities().get("tablet"), 10)
-    tablet.import_bundle(owner)
+    tablet.import_from(owner)
     print(f"shares on the tablet: {tablet.get_reserved_quantities()}")
     issues = [
         node.issue_maximum("north", "insulin", SHELF_QUANTITY, lot="L1", completed=True) for node in (tablet, owner)
@@ -33,7 +37,7 @@ def run_test(fleet):
     fleet.connect(owner)
     print(
         f"row: {owner.get_stock_row('north', 'insulin', 'L1')}; shares: {owner.get_reserved_quantities()}; "
-        f"conflicts: {owner.list_items('conflicts')}"
+        f"conflicts: {owner.list_items('/v1/conflicts')}"
     )
     issues.append(owner.issue_maximum("north", "insulin", SHELF_QUANTITY, lot="L1", completed=True))
 
@@ -41,9 +45,9 @@ def run_test(fleet):
     print(f"issues of tablet, owner and owner: {[quantity for quantity, _ in issues]}")
     print(f"merged row: {hub.get_stock_row('north', 'insulin', 'L1')}")
     total = sum(quantity for quantity, _ in issues)
-    fleet.check_condition(
+    check_condition(
         total <= SHELF_QUANTITY, f"the prechecks accepted issues of {total} of {SHELF_QUANTITY} protected units"
     )
 
 
-run_scenario(run_test)
+run_fleet_scenario(run_test)

@@ -3,7 +3,10 @@
 --control leaves the release out.
 """
 
-from fault_tests.harness.rights_support import *
+from fault_tests.harness.fleet import run_fleet_scenario
+from fault_tests.harness.operations import build_batch, build_protection, build_stock
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.scenario import check_condition
 
 
 def run_test(fleet):
@@ -28,9 +31,9 @@ def run_test(fleet):
     ]
     print(f"issues of second, first and hub: {issues}")
     fleet.connect(first, second)
-    print(f"merged row: {hub.get_stock_row('depot', 'insulin')}; conflicts: {hub.list_items('conflicts')}")
+    print(f"merged row: {hub.get_stock_row('depot', 'insulin')}; conflicts: {hub.list_items('/v1/conflicts')}")
     total = sum(quantity for quantity, _ in issues)
-    fleet.check_condition(total <= 1, f"the prechecks accepted issues of {total} of 1 protected unit")
+    check_condition(total <= 1, f"the prechecks accepted issues of {total} of 1 protected unit")
 
 
-run_scenario(run_test)
+run_fleet_scenario(run_test)

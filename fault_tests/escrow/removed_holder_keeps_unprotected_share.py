@@ -3,7 +3,13 @@
 The item's protection ends before the removal. --control ends it after the removal.
 """
 
-from fault_tests.harness.rights_support import *
+import signal
+
+from fault_tests.harness.fleet import run_fleet_scenario
+from fault_tests.harness.operations import build_protection, build_stock
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.scenario import check_condition
+from fault_tests.harness.waiting import poll_until, wait_until
 
 
 def run_test(fleet):
@@ -20,10 +26,10 @@ def run_test(fleet):
     poll_until(lambda: not hub.get_reserved_quantities(), 10)
     if IS_CONTROL:
         hub.write_confirmed(build_protection("insulin", False))
-    for row in hub.list_items("reservations"):
+    for row in hub.list_items("/v1/reservations"):
         hub.try_operation({"type": "stock.release", "reservation": row["reservation"]})
     receipt = hub.try_operation(build_stock("issue", "north", "insulin", 1))
-    fleet.check_condition(receipt, f"issue of 1 unit: {receipt}; row: {hub.get_stock_row('north', 'insulin')}")
+    check_condition(receipt, f"issue of 1 unit: {receipt}; row: {hub.get_stock_row('north', 'insulin')}")
 
 
-run_scenario(run_test)
+run_fleet_scenario(run_test)

@@ -3,13 +3,18 @@
 --control: the replacement has another name.
 """
 
-from fault_tests.harness.record_support import *
+from fault_tests.harness.access import create_invitation, join_device
+from fault_tests.harness.fleet import run_fleet_scenario
+from fault_tests.harness.operations import build_protection, build_stock
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.scenario import check_condition
+from fault_tests.harness.waiting import wait_until
 
 
 def run_test(fleet):
     hub = fleet.hub
-    lost_tablet = join_device(fleet, create_invitation(hub, "tablet-7", "north"), "old")
-    other_tablet = join_device(fleet, create_invitation(hub, "tablet-1", "north"), "other")
+    lost_tablet = join_device(fleet, create_invitation(hub, "tablet-7", "--site=north"), "old")
+    other_tablet = join_device(fleet, create_invitation(hub, "tablet-1", "--site=north"), "other")
     hub.write_confirmed(build_protection("insulin"))
     hub.write_confirmed(build_stock("receive", "north", "insulin", 100))
     wait_until(lambda: lost_tablet.get_reserved_quantities("confirmed").get("tablet-7") == 50, "the first share")
@@ -18,7 +23,7 @@ def run_test(fleet):
     name = "tablet-8" if IS_CONTROL else "tablet-7"
     hub.run_command("member", "remove", "tablet-7")
     wait_until(lambda: hub.get_stock_row("north", "insulin").get("needs_recount"), "the release of the share")
-    replacement = join_device(fleet, create_invitation(hub, name, "north"), "new")
+    replacement = join_device(fleet, create_invitation(hub, name, "--site=north"), "new")
     hub.write_confirmed(build_stock("count", "north", "insulin", 100))
     wait_until(lambda: replacement.get_reserved_quantities("confirmed").get(name) == 50, "the replacement's share")
     fleet.disconnect(replacement)
@@ -39,7 +44,7 @@ def run_test(fleet):
         total_quantity += quantity
     fleet.connect(other_tablet, replacement, idle_seconds=0)
     print(f"final row: {hub.get_stock_row('north', 'insulin')}")
-    fleet.check_condition(total_quantity <= 50, f"the two members issued {total_quantity} of 50 counted units")
+    check_condition(total_quantity <= 50, f"the two members issued {total_quantity} of 50 counted units")
 
 
-run_scenario(run_test)
+run_fleet_scenario(run_test)

@@ -4,7 +4,11 @@ An admin removes one of a site's two tablets, whose key then signs a count and u
 of its share. With --control, the removed key signs a value instead.
 """
 
-from fault_tests.harness.rights_support import *
+from fault_tests.harness.fleet import run_fleet_scenario
+from fault_tests.harness.operations import build_protection, build_stock
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.scenario import check_condition
+from fault_tests.harness.waiting import wait_until
 
 
 def run_test(fleet):
@@ -27,7 +31,7 @@ def run_test(fleet):
     wait_until(lambda: hub.get_receipt(receipt)["status"] == "confirmed", "the upload of the removed tablet")
     fleet.connect(tablet)
     receipt = tablet.try_operation(issue)
-    fleet.check_condition(receipt, f"expected a receipt for the issue; row={hub.get_stock_row('north', 'insulin')}")
+    check_condition(receipt, f"expected a receipt for the issue; row={hub.get_stock_row('north', 'insulin')}")
 
 
-run_scenario(run_test)
+run_fleet_scenario(run_test)

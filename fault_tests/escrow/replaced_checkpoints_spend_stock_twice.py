@@ -5,13 +5,22 @@ that issue on. The other two hubs are restored from older backups, and confirm a
 With --control, they keep their data, and the row must get no flag.
 """
 
-from fault_tests.harness.operators_support import *
+from fault_tests.harness.aging import add_checkpoints, put_rows
+from fault_tests.harness.damage import find_checkpoint_offset
+from fault_tests.harness.deployment import start_proxied_hubs, start_site_device, wait_for_automatic_writes
+from fault_tests.harness.escrow import check_second_issue, grant_share
+from fault_tests.harness.operations import build_movement
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.recovery import back_up_hub, resume_hubs
+from fault_tests.harness.scenario import run_scenario
+from fault_tests.harness.volume import flip_bit
+from fault_tests.harness.waiting import CONNECTION_ERRORS, poll_until, wait_until
 
 
 def check_damage(root):
-    hub, *other_hubs = hubs = start_hubs(root, 3)
+    hub, *other_hubs = hubs = start_proxied_hubs(root, 3)
     device = start_site_device(root, "tablet", hub)
-    write_confirmed(hub, {"type": "site.set", "site": "north", "escrow_owner": hub.name})
+    hub.confirm_operations({"type": "site.set", "site": "north", "escrow_owner": hub.name})
     issue = grant_share(hub, device)
     for node in other_hubs:
         back_up_hub(node, root / f"{node.name}-backup")
@@ -20,12 +29,12 @@ def check_damage(root):
     start_offset = history_path.stat().st_size
     add_checkpoints(device, 3)
     quantity = 1 if IS_CONTROL else 100
-    first_receipt = write_confirmed(device, build_movement("issue", quantity, override_escrow=not IS_CONTROL))
+    first_receipt = device.confirm_operations(build_movement("issue", quantity, override_escrow=not IS_CONTROL))
     wal_paths = list((hub.data_directory / "wal").glob("*.wal"))
     for batch_index in range(100):
         if not any(path.exists() for path in wal_paths):
             break
-        device.put_rows(f"other/{batch_index}", 500, 1000)
+        put_rows(device, f"other/{batch_index}", 500, value_bytes=1000)
     else:
         raise RuntimeError("the hub has not compacted its write-ahead log")
     checkpoint_count = hub.get_status()["checkpoint_count"]
@@ -35,17 +44,17 @@ def check_damage(root):
     flip_bit(history_path, find_checkpoint_offset(history_path, start_offset))
     for node in other_hubs:
         if not IS_CONTROL:
-            replace_directory(node, root / f"{node.name}-backup")
+            node.restore_backup(root / f"{node.name}-backup")
         node.start_process()
     resume_hubs(other_hubs)
     add_checkpoints(other_hubs[0], checkpoint_count)
     wait_for_automatic_writes(hub.start_process().wait_until_ready(), *other_hubs)
-    is_flagged = lambda: hub.list_items("/v1/stock?view=confirmed")[0].get("needs_recount")
+    is_flagged = lambda: hub.list_items("/v1/stock?view=confirmed", limit=10000)[0].get("needs_recount")
     if IS_CONTROL:
-        wait_until(lambda: hub.write_operations([build_movement("issue", 1)])[0] == 200, "an issue of the owner")
+        wait_until(lambda: hub.send_operations([build_movement("issue", 1)])[0] == 200, "an issue of the owner")
         wait_for_automatic_writes(*hubs)
         return ["the repair has flagged the row"] if is_flagged() else []
-    violations = [] if poll_until(is_flagged, 30) else ["the row has no `needs_recount`"]
+    violations = [] if poll_until(is_flagged, 30, ignore=CONNECTION_ERRORS) else ["the row has no `needs_recount`"]
     return violations + check_second_issue(hub, issue, first_receipt)
 
 

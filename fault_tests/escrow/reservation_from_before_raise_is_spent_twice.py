@@ -4,23 +4,31 @@ Release 0.3.0 (KUMO_BINARY_2DEE6307) reserves 100 protected units for a device. 
 raised to 6. The device issues the units offline, and is wiped. With --control, the reservation follows the raise.
 """
 
-from fault_tests.harness.storage_support import *
+import shutil
+
+from fault_tests.harness.api import wait_until_synchronized
+from fault_tests.harness.deployment import disconnect_device, wait_for_automatic_writes
+from fault_tests.harness.escrow import check_second_issue, issue_guaranteed
+from fault_tests.harness.node import Node
+from fault_tests.harness.operations import build_movement
+from fault_tests.harness.options import BINARY, IS_CONTROL, OLD_BINARIES
+from fault_tests.harness.scenario import run_scenario
 
 
 def reserve_stock(hub, device):
-    write_confirmed(
-        hub, build_movement("receive", 100), build_movement("reserve", 100, reservation="clinic", holder=device.name)
+    hub.confirm_operations(
+        build_movement("receive", 100), build_movement("reserve", 100, reservation="clinic", holder=device.name)
     )
-    wait_until_synchronized(hub, device)
+    wait_until_synchronized([hub, device])
 
 
 def check_wipe(root):
-    hub, device = Node(root, "hub-0"), Node(root, "tablet", site="north")
-    hub.binary = device.binary = os.environ["KUMO_BINARY_2DEE6307"]
-    hub.initialize_directory().start_process().wait_until_ready()
-    hub.add_member(device.initialize_directory(hub).add_peers(hub), "writer")
+    hub, device = Node(root, "hub-0", uses_quic=False), Node(root, "tablet", site="north", uses_quic=False)
+    hub.binary = device.binary = OLD_BINARIES["0.3.0"]
+    hub.initialize(None, "--planned-hubs", 1).start_process().wait_until_ready()
+    hub.add_member(device.initialize(hub).add_peers(hub), "writer")
     device.start_process().wait_until_ready()
-    write_confirmed(hub, {"type": "item.set", "item": "insulin", "protected": True})
+    hub.confirm_operations({"type": "item.set", "item": "insulin", "protected": True})
     if not IS_CONTROL:
         reserve_stock(hub, device)
     for node in hub, device:
@@ -29,7 +37,7 @@ def check_wipe(root):
     hub.run_command("rules", "upgrade")
     if IS_CONTROL:
         reserve_stock(hub, device)
-    wait_until_synchronized(hub, device)
+    wait_until_synchronized([hub, device])
 
     disconnect_device(device)
     issue = build_movement("issue", 100, reservation="clinic")

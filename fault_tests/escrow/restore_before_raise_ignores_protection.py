@@ -4,15 +4,21 @@ tablet-1 is backed up on release 0.2.0. The fleet is upgraded, the rules are rai
 then restored offline, and must not issue tablet-2's share. With --control, the backup follows the raise.
 """
 
+import shutil
+import time
 from pathlib import Path
 
-from fault_tests.harness.shelves_support import *
+from fault_tests.harness.escrow import check_issued_total
+from fault_tests.harness.fleet import run_fleet_scenario
+from fault_tests.harness.operations import build_protection, build_stock
+from fault_tests.harness.options import BINARY, IS_CONTROL, OLD_BINARIES
+from fault_tests.harness.waiting import PLANNING_SECONDS, wait_until
 
-RELEASE_BINARY = os.environ.get("KUMO_BINARY_76CF9550")
+RELEASE_BINARY = OLD_BINARIES["0.2.0"]
 
 
 def run_test(fleet):
-    fleet.create_node = lambda name: Fleet.create_node(fleet, name, RELEASE_BINARY)
+    fleet.device_binary = RELEASE_BINARY
     restored_tablet, tablet = fleet.add_device("tablet-1"), fleet.add_device("tablet-2")
     backup_directory = fleet.root / "backup"
     fleet.hub.write_confirmed(build_stock("receive", "north", "insulin", 100))
@@ -39,8 +45,13 @@ def run_test(fleet):
     restored_tablet.start_process()
     wait_until(lambda: restored_tablet.get_json("/v1/status")["state"] == "ready", "state ready on tablet-1")
     time.sleep(PLANNING_SECONDS)
-    print([path.read_text() for path in Path(restored_tablet.environment["XDG_STATE_HOME"]).rglob("*restrictions*")])
+    print(
+        [
+            path.read_text()
+            for path in Path(restored_tablet.build_environment()["XDG_STATE_HOME"]).rglob("*restrictions*")
+        ]
+    )
     check_issued_total(fleet, 0, [restored_tablet, tablet])
 
 
-run_scenario(run_test, RELEASE_BINARY)
+run_fleet_scenario(run_test, RELEASE_BINARY)

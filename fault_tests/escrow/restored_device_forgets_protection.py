@@ -5,7 +5,15 @@ share, and must still issue other items. With --control, the backup follows the 
 XDG_STATE_HOME.
 """
 
-from fault_tests.harness.shelves_support import *
+import shutil
+import sys
+
+from fault_tests.harness.escrow import check_issued_total
+from fault_tests.harness.fleet import run_fleet_scenario
+from fault_tests.harness.operations import build_protection, build_stock
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.scenario import check_condition
+from fault_tests.harness.waiting import RequestError, wait_until
 
 
 def back_up_device(device, backup_directory):
@@ -32,18 +40,18 @@ def run_test(fleet):
     shutil.rmtree(restored_tablet.directory)
     shutil.copytree(backup_directory, restored_tablet.directory)
     if "--new-machine" in sys.argv:
-        shutil.rmtree(restored_tablet.environment["XDG_STATE_HOME"])
+        shutil.rmtree(restored_tablet.build_environment()["XDG_STATE_HOME"])
     restored_tablet.start_process()
     wait_until(lambda: restored_tablet.get_json("/v1/status")["state"] == "ready", "state ready on tablet-1")
     print(restored_tablet.get_json("/v1/status")["problems"])
     check_issued_total(fleet, 0, [restored_tablet, tablet])
-    fleet.check_condition(restored_tablet.issue_maximum("north", "rice", 10)[0] == 10, "tablet-1 issues 10 of rice")
+    check_condition(restored_tablet.issue_maximum("north", "rice", 10)[0] == 10, "tablet-1 issues 10 of rice")
     try:
         issue = build_stock("issue", "north", "insulin", 100, completed=True)
-        response = restored_tablet.send_request("POST", "/v1/operations?precheck=false", issue)
+        response = restored_tablet.call_api("POST", "/v1/operations?precheck=false", issue)
     except RequestError as error:
         response = error.code
-    fleet.check_condition(response == "not_owner", f"an issue without the precheck: {response}")
+    check_condition(response == "not_owner", f"an issue without the precheck: {response}")
 
 
-run_scenario(run_test)
+run_fleet_scenario(run_test)

@@ -5,8 +5,14 @@ instead of restoring it. --control lets the upload end before the tablet starts.
 """
 
 import secrets
+import shutil
+import time
 
-from fault_tests.harness.rights_support import *
+from fault_tests.harness.fleet import run_fleet_scenario
+from fault_tests.harness.operations import build_batch, build_protection, build_stock
+from fault_tests.harness.options import IS_CONTROL, get_option
+from fault_tests.harness.scenario import check_condition
+from fault_tests.harness.waiting import poll_until, wait_until
 
 SHELF_QUANTITY = 10
 UPLINK_BYTES_PER_SECOND = 64_000
@@ -54,7 +60,7 @@ def run_test(fleet):
     relay.proxy.bytes_per_second = None
     fleet.connect(relay, tablet, idle_seconds=0)
     print(f"merged row: {hub.get_stock_row('north', 'insulin')}")
-    fleet.check_condition(not receipt, f"second issue of the same {SHELF_QUANTITY} units: {receipt}")
+    check_condition(not receipt, f"second issue of the same {SHELF_QUANTITY} units: {receipt}")
 
 
-run_scenario(run_test)
+run_fleet_scenario(run_test)

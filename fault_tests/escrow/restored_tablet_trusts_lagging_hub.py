@@ -4,9 +4,17 @@ Its regional hub returns from an outage on a link of 1 Mbit/s, and has a quorum 
 --trigger=wipe deletes its data instead of restoring it. --control lets that hub catch up before the tablet starts.
 """
 
+import contextlib
 import secrets
+import shutil
+import time
 
-from fault_tests.harness.rights_support import *
+from fault_tests.harness.fleet import run_fleet_scenario
+from fault_tests.harness.operations import build_batch, build_protection, build_stock
+from fault_tests.harness.options import IS_CONTROL, get_option
+from fault_tests.harness.proxy import Proxy
+from fault_tests.harness.scenario import check_condition
+from fault_tests.harness.waiting import RequestError, wait_until
 
 SHELF_QUANTITY = 10
 LINK_BYTES_PER_SECOND = 125_000
@@ -15,12 +23,8 @@ LINK_BYTES_PER_SECOND = 125_000
 def add_hub(fleet, name, peers):
     """Returns a new hub, which reaches each of `peers` through one of its `proxies`."""
     node = fleet.create_node(name)
-    node.proxies = [Proxy(peer.peer_port) for peer in peers]
-    node.initialize(
-        "--database",
-        fleet.hub.database_id,
-        *(f"--peer={peer.name}={proxy.address}" for peer, proxy in zip(peers, node.proxies)),
-    )
+    node.proxies = [Proxy(peer.peer_port, is_open=False) for peer in peers]
+    node.initialize(fleet.hub, *(f"--peer={peer.name}={proxy.address}" for peer, proxy in zip(peers, node.proxies)))
     for proxy in node.proxies:
         proxy.is_open = True
     node.start_process()
@@ -47,7 +51,7 @@ def run_test(fleet):
     tablet.start_process()
 
     for proxy in regional_hub.proxies:
-        proxy.close_connections()
+        proxy.set_open(False)
     wait_until(
         lambda: not regional_hub.get_json("/v1/status")["quorum"] and hub.get_json("/v1/status")["quorum"], "the outage"
     )
@@ -90,7 +94,7 @@ def run_test(fleet):
         proxy.bytes_per_second = None
     fleet.connect(tablet, idle_seconds=0)
     print(f"merged row: {hub.get_stock_row('north', 'insulin')}")
-    fleet.check_condition(not receipt, f"second issue of the same {SHELF_QUANTITY} units: {receipt}")
+    check_condition(not receipt, f"second issue of the same {SHELF_QUANTITY} units: {receipt}")
 
 
-run_scenario(run_test)
+run_fleet_scenario(run_test)

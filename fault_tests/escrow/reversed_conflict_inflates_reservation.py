@@ -4,7 +4,10 @@ Of a reservation of 100, 50 are issued. The merge rejects a batch that draws ano
 then reversed, so 50 must remain. With --control, the merge applies the batch, which is then reversed.
 """
 
-from fault_tests.harness.shelves_support import *
+from fault_tests.harness.fleet import run_fleet_scenario
+from fault_tests.harness.operations import build_batch, build_stock
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.scenario import check_condition
 
 
 def run_test(fleet):
@@ -25,7 +28,7 @@ def run_test(fleet):
     print(f"after draws of 50 and 40: {hub.get_reserved_quantities()}")
     hub.write_confirmed({"type": "entry.reverse", "id": receipt["id"]})
     quantity = hub.get_reserved_quantities()[tablet.name]
-    fleet.check_condition(quantity <= 50, f"the reservation of 100 has {quantity} left after a draw of 50")
+    check_condition(quantity <= 50, f"the reservation of 100 has {quantity} left after a draw of 50")
 
 
-run_scenario(run_test)
+run_fleet_scenario(run_test)

@@ -6,7 +6,13 @@
 --control: the receipt of 11 is entered once and correctly.
 """
 
-from fault_tests.harness.rights_support import *
+import time
+
+from fault_tests.harness.fleet import run_fleet_scenario
+from fault_tests.harness.operations import build_protection, build_stock
+from fault_tests.harness.options import IS_CONTROL, get_option
+from fault_tests.harness.scenario import check_condition
+from fault_tests.harness.waiting import poll_until
 
 SHELF_QUANTITY = 11
 
@@ -47,11 +53,11 @@ def run_test(fleet):
     issues = [node.issue_maximum("north", "insulin", SHELF_QUANTITY) for node in (first, second, hub)]
     print(f"issues of first, second and hub: {issues}")
     fleet.connect(first, second)
-    print(f"merged row: {hub.get_stock_row('north', 'insulin')}; conflicts: {hub.list_items('conflicts')}")
+    print(f"merged row: {hub.get_stock_row('north', 'insulin')}; conflicts: {hub.list_items('/v1/conflicts')}")
     total = sum(quantity for quantity, _ in issues)
-    fleet.check_condition(
+    check_condition(
         total <= SHELF_QUANTITY, f"the prechecks accepted issues of {total} of {SHELF_QUANTITY} protected units"
     )
 
 
-run_scenario(run_test)
+run_fleet_scenario(run_test)

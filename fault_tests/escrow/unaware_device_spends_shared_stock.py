@@ -3,7 +3,11 @@
 --control: the tablet disconnects only after it has its own share.
 """
 
-from fault_tests.harness.record_support import *
+from fault_tests.harness.fleet import run_fleet_scenario
+from fault_tests.harness.operations import build_protection, build_stock
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.scenario import check_condition
+from fault_tests.harness.waiting import poll_until
 
 
 def run_test(fleet):
@@ -20,11 +24,11 @@ def run_test(fleet):
         fleet.disconnect(offline_tablet)
     issues = [(offline_tablet, 40), (offline_tablet, 40), (tablet, 40)]
     total = sum(count for node, count in issues if node.try_operation(build_stock("issue", "north", "insulin", count)))
-    fleet.check_condition(total <= 100, f"the tablets issued {total} of 100 units")
+    check_condition(total <= 100, f"the tablets issued {total} of 100 units")
 
     fleet.connect(offline_tablet, tablet, idle_seconds=1)
     issue = build_stock("issue", "north", "insulin", 5)
-    fleet.check_condition(poll_until(lambda: tablet.try_operation(issue), 20), "an issue after the reconnection")
+    check_condition(poll_until(lambda: tablet.try_operation(issue), 20), "an issue after the reconnection")
 
 
-run_scenario(run_test)
+run_fleet_scenario(run_test)

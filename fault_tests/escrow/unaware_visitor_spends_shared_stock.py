@@ -3,7 +3,10 @@
 With --control, that device has received the protection.
 """
 
-from fault_tests.harness.shelves_support import *
+from fault_tests.harness.escrow import check_issued_total, protect_existing_stock
+from fault_tests.harness.fleet import run_fleet_scenario
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.waiting import PLANNING_SECONDS, poll_until
 
 
 def run_test(fleet):
@@ -16,4 +19,4 @@ def run_test(fleet):
     check_issued_total(fleet, 0, [visitor, tablet])
 
 
-run_scenario(run_test)
+run_fleet_scenario(run_test)

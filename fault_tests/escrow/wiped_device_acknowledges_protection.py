@@ -4,7 +4,14 @@ An item becomes protected while tablet-1 is offline, so the owner waits. That ta
 reconnects. With --control, it is removed instead. With --restore, it is restored from a copy that precedes the issue.
 """
 
-from fault_tests.harness.shelves_support import *
+import shutil
+import sys
+
+from fault_tests.harness.escrow import check_issued_total, protect_existing_stock
+from fault_tests.harness.fleet import run_fleet_scenario
+from fault_tests.harness.operations import build_stock
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.waiting import PLANNING_SECONDS, wait_until
 
 
 def run_test(fleet):
@@ -33,4 +40,4 @@ def run_test(fleet):
     check_issued_total(fleet, 100, devices)
 
 
-run_scenario(run_test)
+run_fleet_scenario(run_test)

@@ -1,6 +1,9 @@
 """A catalogue import saves a row of column names as an item or a site, and then misreads the columns below it (C14)."""
 
-from fault_tests.harness.files_support import is_reported, run_scenario, start_hub, write_csv
+from fault_tests.harness.deployment import start_hub
+from fault_tests.harness.options import IS_CONTROL, load_input
+from fault_tests.harness.scenario import run_scenario
+from fault_tests.harness.tables import is_reported, write_csv
 
 DEFAULT_INPUT = {
     "kind": "items",
@@ -10,11 +13,11 @@ DEFAULT_INPUT = {
 }
 
 
-def run_test(root, test_input, is_control):
+def run_test(root, test_input):
     kind = test_input["kind"]
     hub = start_hub(root)
-    path = write_csv(root / "list.csv", test_input["control_rows" if is_control else "rows"])
-    if is_reported(hub.run_command("import", kind, path, check=is_control)):
+    path = write_csv(root / "list.csv", test_input["control_rows" if IS_CONTROL else "rows"])
+    if is_reported(hub.run_command("import", kind, path, check=IS_CONTROL)):
         return []
     names = {entry[kind.removesuffix("s")]: entry["name"] for entry in hub.list_items(f"/v1/{kind}")}
     return (
@@ -24,4 +27,4 @@ def run_test(root, test_input, is_control):
     )
 
 
-run_scenario(run_test, DEFAULT_INPUT)
+run_scenario(run_test, load_input(DEFAULT_INPUT))

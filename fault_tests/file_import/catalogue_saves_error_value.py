@@ -2,7 +2,10 @@
 
 import json
 
-from fault_tests.harness.files_support import convert_to_table, is_reported, run_scenario, start_hub, write_csv
+from fault_tests.harness.deployment import start_hub
+from fault_tests.harness.options import IS_CONTROL, load_input
+from fault_tests.harness.scenario import run_scenario
+from fault_tests.harness.tables import convert_to_table, is_reported, write_csv
 
 DEFAULT_INPUT = {
     "kind": "sites",
@@ -12,13 +15,13 @@ DEFAULT_INPUT = {
 }
 
 
-def run_test(root, test_input, is_control):
+def run_test(root, test_input):
     kind, column, record = test_input["kind"], test_input["column"], dict(test_input["record"])
-    if not is_control:
+    if not IS_CONTROL:
         record[column] = test_input["error_value"]
     hub = start_hub(root)
     if is_reported(
-        hub.run_command("import", kind, write_csv(root / "list.csv", convert_to_table([record])), check=is_control)
+        hub.run_command("import", kind, write_csv(root / "list.csv", convert_to_table([record])), check=IS_CONTROL)
     ):
         return []
     if hub.list_items(f"/v1/{kind}")[0][column] != test_input["error_value"]:
@@ -35,4 +38,4 @@ def run_test(root, test_input, is_control):
     return [violation]
 
 
-run_scenario(run_test, DEFAULT_INPUT)
+run_scenario(run_test, load_input(DEFAULT_INPUT))

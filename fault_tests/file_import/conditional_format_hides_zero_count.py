@@ -5,7 +5,12 @@ A conditional format gives each 0 of `counted` the number format `;;;`. With --c
 
 import zipfile
 
-from fault_tests.harness.files_support import is_reported, run_scenario, start_hub, write_workbook
+from fault_tests.harness.deployment import start_hub
+from fault_tests.harness.options import IS_CONTROL, load_input
+from fault_tests.harness.scenario import run_scenario
+from fault_tests.harness.stock import read_quantities
+from fault_tests.harness.tables import is_reported
+from fault_tests.harness.workbook import write_workbook
 
 # For each part of the workbook, an end tag and its replacement.
 CONDITIONAL_FORMAT = {
@@ -29,16 +34,16 @@ def add_conditional_format(path):
             archive.writestr(name, text.replace(*CONDITIONAL_FORMAT.get(name, ("", ""))))
 
 
-def run_test(root, _, is_control):
+def run_test(root, _):
     hub = start_hub(root)
     hub.write_operation({"type": "stock.receive", "site": "clinic", "item": "rice", "quantity": 100})
-    cell = {"formula": "SUM(C2:D2)", "number": 0, **({"format": ";;;"} if is_control else {})}
+    cell = {"formula": "SUM(C2:D2)", "number": 0, **({"format": ";;;"} if IS_CONTROL else {})}
     path = write_workbook(root / "counts.xlsx", {"rows": [["item", "counted"], ["rice", cell]]})
-    if not is_control:
+    if not IS_CONTROL:
         add_conditional_format(path)
     result = hub.run_command("stocktake", "import", path, "--site", "clinic", "--confirm", check=False)
-    quantity = hub.read_quantities().get(("clinic", "rice", ""), 0)
+    quantity = read_quantities(hub).get(("clinic", "rice", ""), 0)
     return [] if is_reported(result) or quantity == 100 else [f"the quantity is {quantity}; expected 100"]
 
 
-run_scenario(run_test, {})
+run_scenario(run_test, load_input({}))

@@ -3,7 +3,10 @@
 A refusal passes. `--control` swaps the two columns.
 """
 
-from fault_tests.harness.reports_support import *
+from fault_tests.harness.fleet import run_fleet_scenario
+from fault_tests.harness.operations import build_stock
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.scenario import check_condition
 
 
 def run_test(fleet):
@@ -14,7 +17,7 @@ def run_test(fleet):
     result = hub.run_command("stocktake", "import", str(path), "--site=camp", "--confirm", check=False)
     print(result.stdout, result.stderr)
     quantity = hub.get_stock_row("camp", "rice")["quantity"]
-    fleet.check_condition(quantity == (90 if result.returncode else 70), f"quantity={quantity}, shelf=70")
+    check_condition(quantity == (90 if result.returncode else 70), f"quantity={quantity}, shelf=70")
 
 
-run_scenario(run_test)
+run_fleet_scenario(run_test)

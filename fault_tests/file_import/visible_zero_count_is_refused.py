@@ -3,7 +3,10 @@
 With --control, the formats show a dash without spaces.
 """
 
-from fault_tests.harness.files_support import run_scenario, start_hub, write_workbook
+from fault_tests.harness.deployment import start_hub
+from fault_tests.harness.options import IS_CONTROL, load_input
+from fault_tests.harness.scenario import run_scenario
+from fault_tests.harness.workbook import write_workbook
 
 DEFAULT_INPUT = {
     "formats": ['#,##0;-#,##0;"\u2013"', '#,##0;-#,##0;" - "', '0;-0;"nil"', '#;-#;"0"'],
@@ -11,9 +14,9 @@ DEFAULT_INPUT = {
 }
 
 
-def run_test(root, test_input, is_control):
+def run_test(root, test_input):
     hub, violations = start_hub(root), []
-    for index, number_format in enumerate(test_input["control_formats" if is_control else "formats"]):
+    for index, number_format in enumerate(test_input["control_formats" if IS_CONTROL else "formats"]):
         item = f"item-{index}"
         hub.write_operation({"type": "stock.receive", "site": "clinic", "item": item, "quantity": 100})
         rows = [["item", "counted"], [item, {"number": 0, "format": number_format}]]
@@ -24,4 +27,4 @@ def run_test(root, test_input, is_control):
     return violations
 
 
-run_scenario(run_test, DEFAULT_INPUT)
+run_scenario(run_test, load_input(DEFAULT_INPUT))

@@ -8,7 +8,10 @@
 
 import zipfile
 
-from fault_tests.harness.fixes_support import *
+from fault_tests.harness.fleet import run_fleet_scenario
+from fault_tests.harness.options import IS_CONTROL, get_option
+from fault_tests.harness.scenario import check_condition
+from fault_tests.harness.workbook import FIRST_CUSTOM_FORMAT_ID, write_workbook
 
 
 def replace_format_id(path, format_id):
@@ -40,8 +43,8 @@ def run_test(fleet):
         if "expires_on" not in result.stderr:
             raise RuntimeError(result.stderr)
         return print(result.stderr)
-    dates = [row["expires_on"] for row in fleet.hub.list_items("lots")]
-    fleet.check_condition(dates == expected, f"expiry dates are {dates}; expected {expected} or a refusal")
+    dates = [row["expires_on"] for row in fleet.hub.list_items("/v1/lots")]
+    check_condition(dates == expected, f"expiry dates are {dates}; expected {expected} or a refusal")
 
 
-run_scenario(run_test)
+run_fleet_scenario(run_test)

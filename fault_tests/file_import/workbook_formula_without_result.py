@@ -1,6 +1,10 @@
 """A formula without a stored result, as a program such as openpyxl saves it, is read as an empty cell with no warning (C13, C14)."""
 
-from fault_tests.harness.files_support import is_reported, run_scenario, start_hub, write_workbook
+from fault_tests.harness.deployment import start_hub
+from fault_tests.harness.options import IS_CONTROL, load_input
+from fault_tests.harness.scenario import run_scenario
+from fault_tests.harness.tables import is_reported
+from fault_tests.harness.workbook import write_workbook
 
 DEFAULT_INPUT = {
     "column": "expires_on",
@@ -9,7 +13,7 @@ DEFAULT_INPUT = {
 }
 
 
-def run_test(root, test_input, is_control):
+def run_test(root, test_input):
     expected = {
         "site": "clinic",
         "item": "insulin",
@@ -18,13 +22,13 @@ def run_test(root, test_input, is_control):
         "quantity": 30,
         test_input["column"]: test_input["displayed_text"],
     }
-    record = expected if is_control else {**expected, test_input["column"]: test_input["cell"]}
+    record = expected if IS_CONTROL else {**expected, test_input["column"]: test_input["cell"]}
     hub = start_hub(root)
     path = write_workbook(root / "stock.xlsx", {"rows": [list(record), list(record.values())]})
-    if is_reported(hub.run_command("import", "stock", path, check=is_control)):
+    if is_reported(hub.run_command("import", "stock", path, check=IS_CONTROL)):
         return []
     stock = [{field: row.get(field) or "" for field in expected} for row in hub.list_items("/v1/stock")]
     return [] if stock == [expected] else [f"stock is {stock}, expected {[expected]}"]
 
 
-run_scenario(run_test, DEFAULT_INPUT)
+run_scenario(run_test, load_input(DEFAULT_INPUT))

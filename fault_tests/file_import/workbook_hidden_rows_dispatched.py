@@ -1,6 +1,10 @@
 """`waybill send` dispatches the hidden rows of a packing list, with no warning (C14)."""
 
-from fault_tests.harness.files_support import is_reported, run_scenario, start_hub, write_workbook
+from fault_tests.harness.deployment import start_hub
+from fault_tests.harness.options import IS_CONTROL, load_input
+from fault_tests.harness.scenario import run_scenario
+from fault_tests.harness.tables import is_reported
+from fault_tests.harness.workbook import write_workbook
 
 # A filter and the command "Hide rows" both set the attribute `hidden` of a row.
 DEFAULT_INPUT = {
@@ -9,17 +13,17 @@ DEFAULT_INPUT = {
 }
 
 
-def run_test(root, test_input, is_control):
+def run_test(root, test_input):
     rows, hidden_rows = test_input["rows"], test_input["hidden_rows"]
     visible_rows = [row for number, row in enumerate(rows, 1) if number not in hidden_rows]
     hub = start_hub(root)
     for item, lot, quantity in rows[1:]:
         hub.write_operation({"type": "stock.receive", "site": "depot", "item": item, "lot": lot, "quantity": quantity})
     path = write_workbook(
-        root / "lines.xlsx", {"rows": visible_rows} if is_control else {"rows": rows, "hidden_rows": hidden_rows}
+        root / "lines.xlsx", {"rows": visible_rows} if IS_CONTROL else {"rows": rows, "hidden_rows": hidden_rows}
     )
     if is_reported(
-        hub.run_command("waybill", "send", path, "--site", "depot", "--to", "camp", "--completed", check=is_control)
+        hub.run_command("waybill", "send", path, "--site", "depot", "--to", "camp", "--completed", check=IS_CONTROL)
     ):
         return []
     [shipment] = hub.list_items("/v1/shipments")
@@ -30,4 +34,4 @@ def run_test(root, test_input, is_control):
     return [] if lines == expected else [f"the shipment has {lines}, but the worksheet shows {expected}"]
 
 
-run_scenario(run_test, DEFAULT_INPUT)
+run_scenario(run_test, load_input(DEFAULT_INPUT))

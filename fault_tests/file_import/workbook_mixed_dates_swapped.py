@@ -3,7 +3,12 @@
 A spreadsheet converts each typed date that is valid in its own order, and leaves the others as text.
 """
 
-from fault_tests.harness.files_support import is_reported, run_scenario, start_hub, write_workbook
+from fault_tests.harness.deployment import start_hub
+from fault_tests.harness.options import IS_CONTROL, load_input
+from fault_tests.harness.scenario import run_scenario
+from fault_tests.harness.stock import read_expiry_dates
+from fault_tests.harness.tables import is_reported
+from fault_tests.harness.workbook import write_workbook
 
 DEFAULT_INPUT = {
     "date_order": "dmy",
@@ -19,19 +24,19 @@ DEFAULT_INPUT = {
 }
 
 
-def run_test(root, test_input, is_control):
+def run_test(root, test_input):
     rows = [["site", "item", "lot", "expires_on", "quantity"]]
     rows += [
-        ["clinic", "insulin", lot["lot"], lot["text"] if is_control else lot.get("cell", lot["text"]), 10]
+        ["clinic", "insulin", lot["lot"], lot["text"] if IS_CONTROL else lot.get("cell", lot["text"]), 10]
         for lot in test_input["lots"]
     ]
     hub = start_hub(root)
     path = write_workbook(root / "stock.xlsx", {"rows": rows})
     if is_reported(
-        hub.run_command("import", "stock", path, "--date-order", test_input["date_order"], check=is_control)
+        hub.run_command("import", "stock", path, "--date-order", test_input["date_order"], check=IS_CONTROL)
     ):
         return []
-    dates = hub.read_expiry_dates()
+    dates = read_expiry_dates(hub)
     return [
         f"lot {lot['lot']} shows {lot['text']}, and is saved as {dates['insulin', lot['lot']]} with --date-order {test_input['date_order']}"
         for lot in test_input["lots"]
@@ -39,4 +44,4 @@ def run_test(root, test_input, is_control):
     ]
 
 
-run_scenario(run_test, DEFAULT_INPUT)
+run_scenario(run_test, load_input(DEFAULT_INPUT))

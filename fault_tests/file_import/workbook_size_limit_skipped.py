@@ -10,7 +10,10 @@ import re
 import zipfile
 from pathlib import Path
 
-from fault_tests.harness.files_support import MAIN_NAMESPACE, run_scenario, start_hub, write_workbook
+from fault_tests.harness.deployment import start_hub
+from fault_tests.harness.options import IS_CONTROL, load_input
+from fault_tests.harness.scenario import run_scenario
+from fault_tests.harness.workbook import MAIN_NAMESPACE, write_workbook
 
 DEFAULT_INPUT = {"route": "import/stock", "string_count": 22000, "string_length": 30000}
 MAX_MEMORY_GROWTH_MIB = 2 * 256
@@ -46,8 +49,8 @@ def read_peak_memory_mib(node):
     return int(re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{node.process.pid}/status").read_text())[1]) // 1024
 
 
-def run_test(root, test_input, is_control):
-    workbook = build_workbook(root, test_input, not is_control)
+def run_test(root, test_input):
+    workbook = build_workbook(root, test_input, not IS_CONTROL)
     hub = start_hub(root)
     hub.token = json.loads(hub.run_command("account", "add", "reports", "--scope", "read", "--json").stdout)["token"]
     initial_mib = read_peak_memory_mib(hub)
@@ -63,4 +66,4 @@ def run_test(root, test_input, is_control):
     return []
 
 
-run_scenario(run_test, DEFAULT_INPUT)
+run_scenario(run_test, load_input(DEFAULT_INPUT))

@@ -7,7 +7,10 @@ import http.client
 import resource
 from concurrent.futures import ThreadPoolExecutor
 
-from fault_tests.harness.stress_support import poll_until, run_check, start_cluster
+from fault_tests.harness.cluster import Cluster
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.scenario import run_scenario
+from fault_tests.harness.waiting import poll_until
 
 HUB = "hub-00"
 ROW_COUNT = 100_000
@@ -15,29 +18,31 @@ DRAFT_COUNT = 12
 ADDITIONAL_MEMORY_MIB = 1024
 
 
-def check_drafts(is_control):
+def check_drafts(root):
     document = ("site,item,quantity\n" + "".join(f"depot,item-{index},1\n" for index in range(ROW_COUNT))).encode()
-    with start_cluster("--confirmers", "1", "--camps", "1", "--devices", "1") as cluster:
-        token = cluster.send_request(HUB, "POST", "/v1/accounts", {"name": "dashboard", "scope": "read"})[1]["token"]
-        pid = cluster.nodes[HUB]["pid"]
-        limit_bytes = (cluster.get_memory_mib(HUB, "VmData") + ADDITIONAL_MEMORY_MIB) << 20
+    with Cluster(root, 1, 1, 1) as cluster:
+        token = cluster[HUB].send_request("POST", "/v1/accounts", {"name": "dashboard", "scope": "read"})[1]["token"]
+        pid = cluster[HUB].get_process_id()
+        limit_bytes = (cluster[HUB].get_memory_mib("VmData") + ADDITIONAL_MEMORY_MIB) << 20
         resource.prlimit(pid, resource.RLIMIT_CORE, (0, 0))
         resource.prlimit(pid, resource.RLIMIT_DATA, (limit_bytes, limit_bytes))
 
         def send_draft(_):
             try:
                 headers = {"Authorization": f"Bearer {token}"}
-                return cluster.send_request(HUB, "POST", "/v1/drafts/import/stock", document, headers, 400)[0]
+                return cluster[HUB].send_request(
+                    "POST", "/v1/drafts/import/stock", document, headers=headers, timeout=400
+                )[0]
             except (OSError, http.client.HTTPException) as error:
                 return repr(error)
 
-        with ThreadPoolExecutor(1 if is_control else DRAFT_COUNT) as executor:
+        with ThreadPoolExecutor(1 if IS_CONTROL else DRAFT_COUNT) as executor:
             results = list(executor.map(send_draft, range(DRAFT_COUNT)))
-        if poll_until(lambda: not cluster.is_running(HUB), 2):
+        if poll_until(lambda: not cluster[HUB].is_running(), 2, interval=0.2):
             return ["the hub has ended"]
-        print(f"the peak is {cluster.get_memory_mib(HUB)} MiB")
+        print(f"the peak is {cluster[HUB].get_memory_mib()} MiB")
         return [f"a draft got {result}" for result in results if result != 200]
 
 
 if __name__ == "__main__":
-    run_check(check_drafts, __doc__)
+    run_scenario(check_drafts)

@@ -4,15 +4,17 @@ import http.client
 import threading
 import time
 
-from fault_tests.harness.stress_support import run_check, start_cluster
+from fault_tests.harness.cluster import Cluster
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.scenario import run_scenario
 
 HUB, DEVICE = "hub-00", "device-0000"
 MAX_PAUSE_SECONDS = 20
 
 
-def check_availability(is_control):
-    with start_cluster("--confirmers", "1", "--camps", "1", "--devices", "1") as cluster:
-        cluster.write_operation(HUB, {"type": "stock.receive", "site": "depot", "item": "a", "quantity": 10**9})
+def check_availability(root):
+    with Cluster(root, 1, 1, 1) as cluster:
+        cluster[HUB].write_operation({"type": "stock.receive", "site": "depot", "item": "a", "quantity": 10**9})
         dispatches = [
             {
                 "type": "shipment.dispatch",
@@ -23,29 +25,29 @@ def check_availability(is_control):
             }
             for index in range(100)
         ]
-        target = cluster.write_operation(HUB, {"type": "batch", "operations": dispatches}, "?wait=confirmed")
+        target = cluster[HUB].write_operation({"type": "batch", "operations": dispatches}, wait="confirmed")
         reversal = {"type": "entry.reverse", "id": target["id"]}
-        batch = {"type": "batch", "operations": [reversal] * (3 if is_control else 1000)}
+        batch = {"type": "batch", "operations": [reversal] * (3 if IS_CONTROL else 1000)}
 
         def send_batch():
             try:
                 print(
                     "the batch was answered with",
-                    cluster.send_request(HUB, "POST", "/v1/operations", batch, timeout_seconds=60)[0],
+                    cluster[HUB].send_request("POST", "/v1/operations", batch, timeout=60)[0],
                 )
             except (OSError, http.client.HTTPException):
                 pass
 
         threading.Thread(target=send_batch, daemon=True).start()
         time.sleep(1)
-        query = f"?wait=confirmed&timeout_ms={MAX_PAUSE_SECONDS * 1000}"
-        receipt = cluster.write_operation(DEVICE, {"type": "kv.put", "key": "gate", "value": "open"}, query)
+        wait = {"wait": "confirmed", "timeout_ms": MAX_PAUSE_SECONDS * 1000}
+        receipt = cluster[DEVICE].write_operations([{"type": "kv.put", "key": "gate", "value": "open"}], **wait)[0]
         if receipt["status"] == "confirmed":
             return []
-        violation = f"a device's write was unconfirmed for {MAX_PAUSE_SECONDS} s; {cluster.describe_status(HUB)}; {cluster.describe_status(DEVICE)}"
+        violation = f"a device's write was unconfirmed for {MAX_PAUSE_SECONDS} s; {cluster[HUB].describe_status()}; {cluster[DEVICE].describe_status()}"
         cluster.run_command("stop", HUB)
         return [violation]
 
 
 if __name__ == "__main__":
-    run_check(check_availability, __doc__)
+    run_scenario(check_availability)

@@ -3,9 +3,14 @@
 A device without a peer has no view. With --control, only the hub's thread is checked.
 """
 
+import os
 from pathlib import Path
 
-from fault_tests.harness.disks_support import *
+from fault_tests.harness.deployment import start_proxied_hubs
+from fault_tests.harness.node import Node
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.scenario import run_scenario
+from fault_tests.harness.waiting import poll_until, wait_until
 
 
 def find_view_niceness(node):
@@ -21,11 +26,11 @@ def find_view_niceness(node):
 
 
 def check_priorities(root):
-    (hub,) = start_hubs(root)
+    (hub,) = start_proxied_hubs(root)
     wait_until(lambda: find_view_niceness(hub), "a lower priority of the hub's view")
     if IS_CONTROL:
         return []
-    device = Node(root, "tablet").initialize_directory(hub).start_process()
+    device = Node(root, "tablet", uses_quic=False).initialize(hub).start_process()
     wait_until(lambda: find_view_niceness(device) is not None, "the view's thread")
     niceness = poll_until(lambda: find_view_niceness(device), 2)
     return [f"the thread of a node without a view has the niceness {niceness}"] if niceness else []

@@ -3,12 +3,19 @@
 The conflict is a `handoff.accept` of rules 1, and the device lacks its offer. In the control nobody writes meanwhile.
 """
 
-from fault_tests.harness.connectors_support import *
+import subprocess
+import time
+
+from fault_tests.harness.aging import wait_until_pruned
+from fault_tests.harness.api import wait_for_convergence
+from fault_tests.harness.deployment import add_device, start_hub
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.scenario import kill_at_exit, run_scenario
 
 COMMAND_TIMEOUT_SECONDS = 100
 
 
-def run_test(root, is_control):
+def run_test(root):
     hub = start_hub(root, init_arguments=["--rules-version", "1"])
     tablet = add_device(root, hub, "tablet")
     hub.write_operations(
@@ -25,10 +32,10 @@ def run_test(root, is_control):
         ]
     )
     wait_for_convergence([hub, tablet])
-    tablet.disconnect()
+    tablet.set_connected(False)
     conflict_id = tablet.write_operation({"type": "handoff.accept", "handoff": "WB-1"})["id"]
     hub.write_operation({"type": "handoff.cancel", "handoff": "WB-1"}, wait="confirmed")
-    tablet.reconnect()
+    tablet.set_connected(True)
     wait_for_convergence([hub, tablet])
     hub.run_command("rules", "upgrade")
     tablet.stop_process()
@@ -42,10 +49,10 @@ def run_test(root, is_control):
         stderr=subprocess.STDOUT,
         text=True,
     )
-    CHILD_PROCESSES.append(process)
+    kill_at_exit(process)
     started_at = time.monotonic()
     while process.poll() is None and time.monotonic() < started_at + COMMAND_TIMEOUT_SECONDS:
-        if not is_control:
+        if not IS_CONTROL:
             hub.write_operation({"type": "stock.receive", "site": "south", "item": "oil", "quantity": 1})
         time.sleep(1)
     if process.poll() is None:

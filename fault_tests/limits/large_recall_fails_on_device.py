@@ -2,20 +2,24 @@
 
 import os
 
-from fault_tests.harness.stress_support import run_check, start_cluster, wait_until
+from fault_tests.harness.cluster import Cluster
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.scenario import run_scenario
+from fault_tests.harness.waiting import wait_until
 
 HUB, DEVICE = "hub-00", "device-0000"
 SITE_COUNT = 150
 RECALL_PATH = "/v1/reports/recall?item=rice-25kg&lot="
 
 
-def check_recall(is_control):
-    issue_count = 60_000 if is_control else 90_000
-    with start_cluster("--confirmers", "1", "--camps", "1", "--devices", "1") as cluster:
+def check_recall(root):
+    issue_count = 60_000 if IS_CONTROL else 90_000
+    with Cluster(root, 1, 1, 1) as cluster:
         cluster.run_command("stop", DEVICE)
         sites = [f"camp-{index:03}" for index in range(SITE_COUNT)]
-        cluster.write_operations(
-            HUB, [{"type": "stock.receive", "site": site, "item": "rice-25kg", "quantity": 10**6} for site in sites]
+        cluster[HUB].write_operations(
+            [{"type": "stock.receive", "site": site, "item": "rice-25kg", "quantity": 10**6} for site in sites],
+            timeout=180,
         )
         issues = [
             {
@@ -28,30 +32,40 @@ def check_recall(is_control):
             for index in range(10_000)
         ]
         for _ in range(issue_count // len(issues)):
-            cluster.write_operations(HUB, issues, "?wait=confirmed")
+            cluster[HUB].write_operations(issues, timeout=180, wait="confirmed")
         # Other traffic makes the device fast-forward, so that it lacks the issues as a pruned device does.
         for _ in range(20):
             values = [
                 {"type": "kv.put", "key": f"key-{index % 100}", "value": os.urandom(12).hex()}
                 for index in range(10_000)
             ]
-            cluster.write_operations(HUB, values, "?wait=confirmed")
-        confirmed_length = cluster.get_status(HUB)["confirmed_length"]
+            cluster[HUB].write_operations(values, timeout=180, wait="confirmed")
+        confirmed_length = cluster[HUB].get_status()["confirmed_length"]
         wait_until(
-            lambda: cluster.get_status(HUB)["snapshot_length"] > issue_count + SITE_COUNT, "a snapshot after the issues"
+            lambda: cluster[HUB].get_status()["snapshot_length"] > issue_count + SITE_COUNT,
+            "a snapshot after the issues",
+            90,
+            interval=0.2,
         )
         cluster.run_command("start", DEVICE)
         wait_until(
-            lambda: (cluster.get_status(DEVICE)["confirmed_length"] or 0) >= confirmed_length, "the device to catch up"
+            lambda: (cluster[DEVICE].get_status()["confirmed_length"] or 0) >= confirmed_length,
+            "the device to catch up",
+            90,
+            interval=0.2,
         )
-        wait_until(lambda: cluster.get_status(DEVICE)["counters"]["snapshot_jumps"], "a fast-forward", 5)
-        wait_until(lambda: cluster.send_request(HUB, "GET", RECALL_PATH)[0] == 200, "the recall on the hub")
+        wait_until(
+            lambda: cluster[DEVICE].get_status()["counters"]["snapshot_jumps"], "a fast-forward", 5, interval=0.2
+        )
+        wait_until(
+            lambda: cluster[HUB].send_request("GET", RECALL_PATH)[0] == 200, "the recall on the hub", 90, interval=0.2
+        )
 
         def request_recall():
-            status_code, recall = cluster.send_request(DEVICE, "GET", RECALL_PATH, timeout_seconds=90)
+            status_code, recall = cluster[DEVICE].send_request("GET", RECALL_PATH, timeout=90)
             return None if status_code in (429, 503) else (status_code, recall)
 
-        status_code, recall = wait_until(request_recall, "a final answer of the device")
+        status_code, recall = wait_until(request_recall, "a final answer of the device", 90, interval=0.2)
         if status_code >= 500:
             return [
                 f"the hub lists the recall of {issue_count} issues, but the connected device answers {status_code}: {recall}"
@@ -67,4 +81,4 @@ def check_recall(is_control):
 
 
 if __name__ == "__main__":
-    run_check(check_recall, __doc__)
+    run_scenario(check_recall)

@@ -3,7 +3,9 @@
 The control's files have 1,000 rows.
 """
 
-from fault_tests.harness.stress_support import run_check, start_cluster
+from fault_tests.harness.cluster import Cluster
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.scenario import run_scenario
 
 HUB = "hub-00"
 MAX_MEMORY_MIB = 400
@@ -14,14 +16,16 @@ FILE_FORMATS = {
 }
 
 
-def check_drafts(is_control):
-    row_count, violations = 1000 if is_control else 262_000, []
+def check_drafts(root):
+    row_count, violations = 1000 if IS_CONTROL else 262_000, []
     for kind, (header, row_format) in FILE_FORMATS.items():
         document = "\n".join([header, *map(row_format.format, range(row_count))]).encode()
-        with start_cluster("--confirmers", "1", "--camps", "1", "--devices", "1") as cluster:
-            start_mib = cluster.get_memory_mib(HUB)
-            status_code, _ = cluster.send_request(HUB, "POST", f"/v1/drafts/{kind}", document, None, 400)
-            used_mib = cluster.get_memory_mib(HUB) - start_mib
+        with Cluster(root, 1, 1, 1) as cluster:
+            start_mib = cluster[HUB].get_memory_mib()
+            status_code, _ = cluster[HUB].send_request(
+                "POST", f"/v1/drafts/{kind}", document, headers=None, timeout=400
+            )
+            used_mib = cluster[HUB].get_memory_mib() - start_mib
             print(f"{kind}: status {status_code}, {used_mib} MiB")
             # A file that needs too many operations is a 413.
             if status_code not in (200, 413) or used_mib > MAX_MEMORY_MIB:
@@ -30,4 +34,4 @@ def check_drafts(is_control):
 
 
 if __name__ == "__main__":
-    run_check(check_drafts, __doc__)
+    run_scenario(check_drafts)

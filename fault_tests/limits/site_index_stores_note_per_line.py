@@ -5,7 +5,10 @@
 
 import os
 
-from fault_tests.harness.stress_support import run_check, start_cluster, wait_until
+from fault_tests.harness.cluster import Cluster
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.scenario import run_scenario
+from fault_tests.harness.waiting import wait_until
 
 HUB, DEVICE = "hub-00", "device-0000"
 WAYBILL_COUNT, LINE_COUNT = 200, 200
@@ -13,10 +16,10 @@ WAYBILL_COUNT, LINE_COUNT = 200, 200
 MAX_INDEX_BYTES = WAYBILL_COUNT * (50 * LINE_COUNT + 1000)
 
 
-def check_size(is_control):
-    note_bytes = 16 if is_control else 1000
-    with start_cluster("--confirmers", "1", "--camps", "1", "--devices", "1") as cluster:
-        site, items = cluster.nodes[DEVICE]["site"], [f"i{index}" for index in range(LINE_COUNT)]
+def check_size(root):
+    note_bytes = 16 if IS_CONTROL else 1000
+    with Cluster(root, 1, 1, 1) as cluster:
+        site, items = cluster[DEVICE].site, [f"i{index}" for index in range(LINE_COUNT)]
         receipts = [{"type": "stock.receive", "site": site, "item": item, "quantity": 10**6} for item in items]
         waybills = [
             {
@@ -30,20 +33,22 @@ def check_size(is_control):
             for index in range(WAYBILL_COUNT)
         ]
         for operations in (receipts, waybills):
-            cluster.write_operations(HUB, operations, "?wait=confirmed")
-        confirmed_length = cluster.get_status(HUB)["confirmed_length"]
+            cluster[HUB].write_operations(operations, timeout=180, wait="confirmed")
+        confirmed_length = cluster[HUB].get_status()["confirmed_length"]
         # A device extends its site index after every 8,192 confirmed entries.
-        cluster.write_operations(HUB, [{"type": "kv.put", "key": "key", "value": 1}] * 10_000, "?wait=confirmed")
+        cluster[HUB].write_operations(
+            [{"type": "kv.put", "key": "key", "value": 1}] * 10_000, timeout=180, wait="confirmed"
+        )
 
         def get_index_bytes():
             paths = list((cluster.directory / "nodes" / DEVICE).glob("data/site-index/*/posting-index/*.v1"))
             is_complete = any(int(path.stem.split("-")[1], 16) >= confirmed_length for path in paths)
             return is_complete and sum(path.stat().st_size for path in paths)
 
-        index_bytes = wait_until(get_index_bytes, "a site index with all waybills")
+        index_bytes = wait_until(get_index_bytes, "a site index with all waybills", 90, interval=0.2)
         print(f"index_bytes: {index_bytes}")
         return [f"expected an index of at most {MAX_INDEX_BYTES} bytes"] if index_bytes > MAX_INDEX_BYTES else []
 
 
 if __name__ == "__main__":
-    run_check(check_size, __doc__)
+    run_scenario(check_size)

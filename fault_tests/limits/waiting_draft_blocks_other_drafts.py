@@ -3,7 +3,16 @@
 `--control` leaves out `min_confirmed_length`.
 """
 
-from fault_tests.harness.reports_support import *
+import contextlib
+import http.client
+import threading
+import time
+
+from fault_tests.harness.fleet import run_fleet_scenario
+from fault_tests.harness.operations import build_stock
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.scenario import check_condition
+from fault_tests.harness.waiting import RequestError
 
 MAX_DURATION_SECONDS = 15
 
@@ -13,7 +22,7 @@ def run_test(fleet):
     hub.write_confirmed(build_stock("receive", "camp", "rice", 100))
 
     def request_draft(parameters=""):
-        hub.send_request("POST", f"/v1/drafts/stocktake?site=camp{parameters}", b"item;counted\nrice;70\n")
+        hub.call_api("POST", f"/v1/drafts/stocktake?site=camp{parameters}", b"item;counted\nrice;70\n")
 
     def request_waiting_draft():
         with contextlib.suppress(RequestError, OSError, http.client.HTTPException):
@@ -24,7 +33,7 @@ def run_test(fleet):
     start_time = time.monotonic()
     request_draft()
     duration = time.monotonic() - start_time
-    fleet.check_condition(duration < MAX_DURATION_SECONDS, f"the draft of one row took {duration:.1f} s")
+    check_condition(duration < MAX_DURATION_SECONDS, f"the draft of one row took {duration:.1f} s")
 
 
-run_scenario(run_test)
+run_fleet_scenario(run_test)

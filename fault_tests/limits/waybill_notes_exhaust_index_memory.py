@@ -2,7 +2,10 @@
 
 import os
 
-from fault_tests.harness.stress_support import poll_until, run_check, start_cluster, wait_until
+from fault_tests.harness.cluster import Cluster
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.scenario import run_scenario
+from fault_tests.harness.waiting import poll_until, wait_until
 
 HUB, DEVICE = "hub-00", "device-0000"
 WAYBILL_COUNT, LINE_COUNT = 850, 1000
@@ -10,14 +13,14 @@ WAYBILL_COUNT, LINE_COUNT = 850, 1000
 MAX_MEMORY_MIB = 512
 
 
-def check_memory(is_control):
-    note_bytes = 16 if is_control else 1000
-    with start_cluster("--confirmers", "1", "--camps", "1", "--devices", "1") as cluster:
-        site, items = cluster.nodes[DEVICE]["site"], [f"i{index}" for index in range(LINE_COUNT)]
-        cluster.write_operations(
-            HUB,
+def check_memory(root):
+    note_bytes = 16 if IS_CONTROL else 1000
+    with Cluster(root, 1, 1, 1) as cluster:
+        site, items = cluster[DEVICE].site, [f"i{index}" for index in range(LINE_COUNT)]
+        cluster[HUB].write_operations(
             [{"type": "stock.receive", "site": site, "item": item, "quantity": 10**6} for item in items],
-            "?wait=confirmed",
+            timeout=180,
+            wait="confirmed",
         )
         lines = [{"item": item, "quantity": 1} for item in items]
         for start in range(0, WAYBILL_COUNT, 50):
@@ -32,17 +35,26 @@ def check_memory(is_control):
                 }
                 for index in range(start, start + 50)
             ]
-            cluster.write_operations(HUB, waybills, "?wait=confirmed")
+            cluster[HUB].write_operations(waybills, timeout=180, wait="confirmed")
         # A device extends its site index after every 8,192 confirmed entries. Nobody reads a card or a report.
-        cluster.write_operations(
-            HUB,
+        cluster[HUB].write_operations(
             [{"type": "kv.put", "key": f"key-{index % 100}", "value": 1} for index in range(10_000)],
-            "?wait=confirmed",
+            timeout=180,
+            wait="confirmed",
         )
-        confirmed_length = cluster.get_status(HUB)["confirmed_length"]
-        wait_until(lambda: cluster.get_status(DEVICE)["confirmed_length"] >= confirmed_length, "the device to catch up")
-        poll_until(lambda: not cluster.is_running(DEVICE) or cluster.get_memory_mib(DEVICE) > 2 * MAX_MEMORY_MIB, 25)
-        peaks_mib = {name: cluster.get_memory_mib(name) for name in (HUB, DEVICE)}
+        confirmed_length = cluster[HUB].get_status()["confirmed_length"]
+        wait_until(
+            lambda: cluster[DEVICE].get_status()["confirmed_length"] >= confirmed_length,
+            "the device to catch up",
+            90,
+            interval=0.2,
+        )
+        poll_until(
+            lambda: not cluster[DEVICE].is_running() or cluster[DEVICE].get_memory_mib() > 2 * MAX_MEMORY_MIB,
+            25,
+            interval=0.2,
+        )
+        peaks_mib = {name: cluster[name].get_memory_mib() for name in (HUB, DEVICE)}
         print(f"peak resident memory in MiB: {peaks_mib}")
         return [
             f"{name} has ended"
@@ -54,4 +66,4 @@ def check_memory(is_control):
 
 
 if __name__ == "__main__":
-    run_check(check_memory, __doc__)
+    run_scenario(check_memory)

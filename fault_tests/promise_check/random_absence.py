@@ -6,8 +6,15 @@ Usage: python3 -m fault_tests.promise_check.random_absence --seed 1 [--events NA
 import argparse
 import random
 import re
+import shutil
+import signal
+import time
 
-from fault_tests.harness.fleet_support import *
+from fault_tests.harness.aging import prune_history, retire_logs, shorten_generations, write_filler_entries
+from fault_tests.harness.deployment import restart_node
+from fault_tests.harness.mesh import run_mesh_scenario
+from fault_tests.harness.options import BINARY
+from fault_tests.harness.waiting import poll_until, wait_until
 
 parser = argparse.ArgumentParser()
 parser.add_argument("--seed", type=int, default=1)
@@ -33,7 +40,7 @@ class Absence:
         return [node for node in self.cluster.nodes if node.process]
 
     def join_node(self, node):
-        node.initialize_directory(self.other)
+        node.initialize(self.other)
         if self.code:
             node.run_command("recover", "accept", self.code, "--yes")
         self.hubs[0].set_roles(node, "writer")
@@ -57,15 +64,15 @@ class Absence:
             self.hubs.append(new_hub)
             if name == "replace_hub":
                 wait_until(lambda: new_hub.send_request("DELETE", f"/v1/members/{hub}")[0] in (200, 404), "the removal")
-                self.hubs.pop(0).stop_process()
+                self.hubs.pop(0).stop_process(signal.SIGKILL)
         elif name == "take_over":
             self.join_node(new_hub := self.spare_hubs.pop())
             hub.set_roles(new_hub, "writer", "confirmer", "admin")
             self.cluster.wait_until_synchronized(hub, self.list_running_nodes())
             for node in self.hubs:
-                node.stop_process()
+                node.stop_process(signal.SIGKILL)
             time.sleep(1)
-            new_hub.stop_process(signal.SIGTERM)
+            new_hub.stop_process()
             result = new_hub.run_command("recover", "takeover", "--confirmer", new_hub.name, "--yes")
             self.code, self.hubs = re.search(r"recover accept (\S+)", result.stdout + result.stderr)[1], [new_hub]
             for node in self.list_running_nodes():
@@ -78,12 +85,12 @@ class Absence:
             hub.send_request("DELETE", "/v1/members/tablet-0")
             self.is_removed = name == "remove"
             if name == "readmit":
-                hub.set_roles(self.tablets[0], "writer", query="?readmit=true")
+                hub.set_roles(self.tablets[0], "writer", readmit="true")
         elif name == "readmit_relay" and self.relay.process:
             hub.send_request("DELETE", "/v1/members/relay")
-            hub.set_roles(self.relay, "writer", query="?readmit=true")
+            hub.set_roles(self.relay, "writer", readmit="true")
         elif name == "wipe_relay" and self.relay.process:
-            self.relay.stop_process()
+            self.relay.stop_process(signal.SIGKILL)
             shutil.rmtree(self.relay.directory / "data")
             self.relay.start_process()
         self.cluster.wait_until_synchronized(self.hubs[0], self.list_running_nodes())
@@ -92,7 +99,7 @@ class Absence:
         for tablet in self.tablets:
             export = tablet.send_request("GET", "/v1/bundle")[1]
             print("import on the hub:", self.hubs[0].send_request("POST", "/v1/bundle", export))
-        self.hubs[0].put_value("imported", 20000)
+        self.hubs[0].send_value("imported", wait="confirmed", timeout_ms=20000)
         time.sleep(1)
         tablet = self.tablets[1]
         export = self.hubs[0].send_request(
@@ -110,19 +117,21 @@ class Absence:
         for node in [hub, self.other, *tablets]:
             node.binary = OPTIONS.upgrade_from or BINARY
         cluster.start_database(hub, dict.fromkeys([self.other, *tablets], ("writer",)))
-        writes = [(tablet, tablet.put_value("before", 20000)["id"]) for tablet in tablets]
+        writes = [
+            (tablet, tablet.send_value("before", wait="confirmed", timeout_ms=20000)[1]["id"]) for tablet in tablets
+        ]
         cluster.network.blocked |= {(source, tablet) for source in [hub, self.other] for tablet in tablets}
-        writes += [(tablet, tablet.put_value("uploaded")["id"]) for tablet in tablets]
+        writes += [(tablet, tablet.send_value("uploaded")[1]["id"]) for tablet in tablets]
         time.sleep(0.5)
         cluster.network.partition_nodes(tablets, [node for node in cluster.nodes if node not in tablets])
         for tablet in tablets * OPTIONS.starts:
             operations = [{"type": "kv.put", "key": "backlog", "value": index} for index in range(OPTIONS.entries)]
-            receipts = wait_until(lambda: tablet.write_operations(operations)[1]["items"], "a write")
+            receipts = wait_until(lambda: tablet.send_operations(operations)[1].get("items"), "a write")
             writes += [(tablet, entry_id) for entry_id in {receipts[0]["id"], receipts[-1]["id"]}]
             time.sleep(0.6 / OPTIONS.starts)
             restart_node(tablet)
         for tablet in tablets:
-            tablet.stop_process(signal.SIGTERM)
+            tablet.stop_process()
         for node in [hub, self.other] if OPTIONS.upgrade_from else []:
             node.binary = BINARY
             restart_node(node)
@@ -139,7 +148,7 @@ class Absence:
             if self.code:
                 tablet.run_command("recover", "accept", self.code, "--yes")
             tablet.start_process()
-            receipt = tablet.put_value("returned")
+            receipt = tablet.send_value("returned")[1]
             writes += [(tablet, receipt["id"])] if "id" in receipt else []
         if route == "bundle":
             time.sleep(2)
@@ -149,7 +158,7 @@ class Absence:
         def list_problems():
             problems = []
             for tablet, entry_id in writes:
-                own, expected = tablet.get_receipt(entry_id), self.hubs[0].get_receipt(entry_id)
+                own, expected = tablet.find_receipt(entry_id), self.hubs[0].find_receipt(entry_id)
                 fields = ["status", "position", "outcome"]
                 if own.get("status") != "confirmed" or any(own[field] != expected.get(field) for field in fields):
                     problems.append(f"{tablet} has {own}; the hub has {expected}")
@@ -165,4 +174,4 @@ class Absence:
         return [f"{len(problems)} of {len(writes)} receipts: {problem}" for problem in problems[:1] + problems[-1:]]
 
 
-run_scenario(lambda cluster: Absence(cluster).run())
+run_mesh_scenario(lambda cluster: Absence(cluster).run())

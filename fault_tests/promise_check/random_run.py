@@ -7,9 +7,23 @@ Each node has its own tmpfs, so that its disk can fill. The checks are P1 to P4,
 
 import argparse
 import collections
+import contextlib
+import http.client
+import json
+import os
 import random
+import shutil
+import signal
+import subprocess
+import threading
+import time
+import traceback
 
-from fault_tests.harness.fleet_support import *
+from fault_tests.harness.aging import is_pruned, shorten_generations
+from fault_tests.harness.deployment import restart_node
+from fault_tests.harness.mesh import MeshNode, run_mesh_scenario
+from fault_tests.harness.options import BINARY
+from fault_tests.harness.waiting import poll_until, wait_until
 
 parser = argparse.ArgumentParser()
 parser.add_argument("--seed", type=int, default=1)
@@ -112,11 +126,11 @@ class RandomRun:
         while self.is_running:
             lines = [{"type": "kv.put", "key": f"f-{i % 100}", "value": os.urandom(48).hex()} for i in range(5000)]
             with contextlib.suppress(*REQUEST_ERRORS):
-                self.admin.write_operations(lines, "?wait=confirmed&timeout_ms=5000")
+                self.admin.send_operations(lines, wait="confirmed", timeout_ms=5000)
             time.sleep(0.4)
 
     def start_node(self, node):
-        node.start_process(wait=False)
+        node.spawn_process()
         if not poll_until(node.get_status, 40):
             self.add_violation(f"{node} does not start: {node.log_path.read_text()[-400:]}")
 
@@ -126,9 +140,9 @@ class RandomRun:
         if self.random.random() < (0.5 if node in self.hubs else 0.1):
             node.binary = BINARY
         while self.random.random() < 0.5:
-            node.start_process(wait=False)
+            node.spawn_process()
             time.sleep(self.random.uniform(0.005, 0.6))
-            node.stop_process()
+            node.stop_process(signal.SIGKILL)
         self.start_node(node)
 
     def pause_node(self, node):
@@ -156,7 +170,7 @@ class RandomRun:
             code, bundle = source.send_request("GET", f"/v1/bundle?from_checkpoint={first_index}")
             if code != 200:
                 return self.log_event(f"export on {source}: {bundle}")
-            killer = threading.Timer(self.random.uniform(0.01, 0.5), target.stop_process)
+            killer = threading.Timer(self.random.uniform(0.01, 0.5), target.stop_process, [signal.SIGKILL])
             is_killed = target in self.busy_nodes and target.fault_thread is threading.current_thread()
             if is_killed := is_killed and self.random.random() < 0.5:
                 killer.start()
@@ -189,7 +203,7 @@ class RandomRun:
         with self.hub_lock if node in self.hubs else contextlib.nullcontext():
             if node in self.hubs and (len(self.hubs) < 3 or not self.wait_for_hubs()):
                 return
-            node.stop_process()
+            node.stop_process(signal.SIGKILL)
             backup = self.cluster.root / f"{node}-backup"
             if not backup.exists() and self.random.random() < 0.6:
                 self.log_event(f"backup of {node}")
@@ -218,7 +232,7 @@ class RandomRun:
         if self.spares:
             node = self.spares.pop()
             node.binary = BINARY
-            node.initialize_directory(self.admin)
+            node.initialize(self.admin)
             while not self.change_member("POST", "/v1/members", node.build_member("writer")):
                 pass
             self.log_event(f"enrolled {node}")
@@ -233,7 +247,7 @@ class RandomRun:
                 self.change_member("POST", "/v1/members?demote=true", node.build_member("writer"))
             elif node in self.devices and len(self.hubs) < 5:
                 self.change_member("POST", "/v1/members", node.build_member("writer", "confirmer"))
-            members = wait_until(self.admin.get_members, "the members")
+            members = wait_until(lambda: self.admin.get_members(view="confirmed"), "the members")
             nodes = self.hubs + self.devices
             self.hubs = [node for node in nodes if "confirmer" in members.get(node.name, {}).get("roles", [])]
             self.devices = [node for node in nodes if node not in self.hubs]
@@ -262,9 +276,9 @@ class RandomRun:
         """Runs a copy of the device `node` beside it, and writes on the copy."""
         if node in self.hubs:
             return
-        clone = Node(self.cluster, f"{node}-clone-{time.monotonic_ns()}", self.random.choice([node.site, "clones"]))
+        clone = MeshNode(self.cluster, f"{node}-clone-{time.monotonic_ns()}", self.random.choice([node.site, "clones"]))
         clone.binary, clone.token, clone.disk_epoch = node.binary, node.token, 0
-        node.stop_process()
+        node.stop_process(signal.SIGKILL)
         shutil.copytree(node.directory, clone.directory)
         self.start_node(node)
         addresses = [f"--listen=127.0.0.1:{clone.peer_port}", f"--api=127.0.0.1:{clone.api_port}"]
@@ -273,15 +287,17 @@ class RandomRun:
                 *addresses, f"--site={clone.site}", peers=[n for n in self.cluster.nodes if n is not node]
             )
             for index in range(10):
-                self.record_receipt(clone, clone.put_value("clone", 1000, f"{clone}-{index}"))
+                self.record_receipt(
+                    clone, clone.send_value("clone", f"{clone}-{index}", wait="confirmed", timeout_ms=1000)[1]
+                )
                 self.sleep_randomly(0, 1)
         finally:
-            clone.stop_process()
+            clone.stop_process(signal.SIGKILL)
             shutil.rmtree(clone.directory)
 
     def raise_rules(self, node):
         if node in self.hubs and node.binary != BINARY:
-            node.stop_process()
+            node.stop_process(signal.SIGKILL)
             node.binary = BINARY
             self.start_node(node)
         with contextlib.suppress(*REQUEST_ERRORS):
@@ -331,7 +347,7 @@ class RandomRun:
     def list_entries(self, node):
         items, position = [], 0
         while True:
-            page = self.admin.get_json(f"/v1/history?writer={node.public_key}&limit=10000&from={position}", 60)
+            page = self.admin.get_body(f"/v1/history?writer={node.public_key}&limit=10000&from={position}", 60)
             items += page["items"]
             if page.get("next") is None:
                 return items
@@ -360,7 +376,7 @@ class RandomRun:
                 problems["misordered"].append(write)
             last_positions[write["disk_epoch"]] = item["position"]
             self.record_receipt(self.admin, {**item, "status": "confirmed"})
-            receipt = node.get_receipt(write["id"])
+            receipt = node.find_receipt(write["id"])
             self.record_receipt(node, receipt)
             if receipt.get("status") != "confirmed" and (is_on_disk or node not in self.removed_nodes):
                 problems[f"own receipt is {receipt.get('status') or receipt['error']['code']}"].append(write)
@@ -399,10 +415,10 @@ class RandomRun:
         if self.violations and os.environ.get("KUMO_KEEP_DIRECTORY"):
             for node in nodes:
                 (self.cluster.root / f"{node}.status").write_text(json.dumps(node.get_status(), indent=1))
-                node.stop_process()
+                node.stop_process(signal.SIGKILL)
                 shutil.copytree(node.directory, self.cluster.root / node.label)
         self.log_event(f"directory: {self.cluster.root}")
         return self.violations
 
 
-run_scenario(lambda cluster: RandomRun(cluster).run())
+run_mesh_scenario(lambda cluster: RandomRun(cluster).run())

@@ -19,7 +19,8 @@ import traceback
 import zlib
 from urllib.parse import quote
 
-from fault_tests.promise_check.record_support import Cluster, generate_public_key
+from fault_tests.harness.cluster import Cluster, ClusterNode, list_items_or_error
+from fault_tests.harness.signing import generate_public_key
 
 encode_canonical = json.JSONEncoder(sort_keys=True, separators=(",", ":")).encode
 encode_compact = json.JSONEncoder(separators=(",", ":")).encode
@@ -117,10 +118,10 @@ class Connection:
     async def write_requests(self, requests):
         if not self.is_reusable():
             self.close_socket()
-            self.reader, self.writer = await asyncio.open_connection(self.node.host, self.node.port, limit=1 << 24)
+            self.reader, self.writer = await asyncio.open_connection(self.node.host, self.node.api_port, limit=1 << 24)
         self.writer.write(
             b"".join(
-                f"{method} {path} HTTP/1.1\r\nHost: {self.node.host}:{self.node.port}\r\nAuthorization: Bearer {self.node.token}\r\n"
+                f"{method} {path} HTTP/1.1\r\nHost: {self.node.host}:{self.node.api_port}\r\nAuthorization: Bearer {self.node.token}\r\n"
                 f"Content-Length: {len(body)}\r\n{headers}\r\n".encode()
                 + body
                 for method, path, body, headers in requests
@@ -916,7 +917,7 @@ class FaultInjector:
             while self.is_advancing_clocks:
                 await asyncio.sleep(0.02)
             for node in arguments[1:]:
-                if not self.cluster.get_process_id(node):
+                if not node.get_process_id():
                     self.cluster.store_clock_advance(node, self.recorder.shared["advance_seconds"].value)
         self.running_command_count += 1
         result = await asyncio.to_thread(self.cluster.run_command, *arguments, *options, check=False)
@@ -1099,11 +1100,11 @@ class FaultInjector:
                 self.paused_nodes.difference_update(nodes)
             else:
                 if fault == "terminate":
-                    for process_id in filter(None, map(self.cluster.get_process_id, nodes)):
+                    for process_id in filter(None, map(ClusterNode.get_process_id, nodes)):
                         os.kill(process_id, signal.SIGTERM)
-                    while any(map(self.cluster.get_process_id, nodes)) and get_time() < start + 30:
+                    while any(map(ClusterNode.get_process_id, nodes)) and get_time() < start + 30:
                         await asyncio.sleep(0.1)
-                    if remaining_nodes := list(filter(self.cluster.get_process_id, nodes)):
+                    if remaining_nodes := list(filter(ClusterNode.get_process_id, nodes)):
                         self.save_fault("shutdown_timeout", start, remaining_nodes)
                 await self.run_command("stop", *nodes)
                 for node in nodes * (fault == "reboot"):
@@ -1251,7 +1252,7 @@ class FaultInjector:
             if not self.recorder.is_running():
                 return
             self.is_advancing_clocks, shared["is_advancing"].value, start = True, 1, get_time()
-            nodes = [node for node in self.cluster.nodes if self.cluster.get_process_id(node)]
+            nodes = [node for node in self.cluster.nodes if node.get_process_id()]
             connections = list(map(Connection, nodes))
             send_all = lambda seconds: asyncio.gather(
                 *(
@@ -1345,7 +1346,7 @@ class FaultInjector:
                         b" a snapshot" in text
                         and node not in self.busy_nodes
                         and random.random() < 0.5
-                        and (process_id := self.cluster.get_process_id(node))
+                        and (process_id := node.get_process_id())
                     ):
                         self.busy_nodes.add(node)
                         tasks.append(asyncio.create_task(kill_node(node, process_id)))
@@ -1433,7 +1434,7 @@ class FaultInjector:
         while self.recorder.is_running():
             await asyncio.sleep(2)
             for node in self.cluster.nodes:
-                if node not in self.busy_nodes and not self.cluster.get_process_id(node):
+                if node not in self.busy_nodes and not node.get_process_id():
                     self.busy_nodes.add(node)
                     start = get_time() - 4
                     await self.run_command("start", node)
@@ -1550,7 +1551,7 @@ def run_client_process(cluster, options, shared, role):
 
 def fetch_or_describe_error(node, path):
     try:
-        return node.get_json(path, 5)
+        return node.get_body(path, 5)
     except Exception as error:
         return {"error": repr(error)}
 
@@ -1634,17 +1635,17 @@ def hash_node(node, length, output_directory):
                 if output:
                     output.write(items + b"\n")
         lists = {
-            path: node.list_items("/v1/" + path, random.choice((777, 10000)))
+            path: list_items_or_error(node, "/v1/" + path, random.choice((777, 10000)))
             for path in LIST_PATHS + ("checkpoints",) * bool(output_directory)
         }
         if output_directory:
-            lists["periods"] = node.get_json("/v1/periods")
+            lists["periods"] = node.get_body("/v1/periods")
         result["lists"] = {
             path: hashlib.sha1(json.dumps(items).encode()).hexdigest() if isinstance(items, list) else items
             for path, items in lists.items()
             if path != "periods"
         }
-        result["digest_after_lists"] = node.get_json("/v1/digest")
+        result["digest_after_lists"] = node.get_body("/v1/digest")
         if output_directory:
             (output_directory / "lists.json").write_text(json.dumps(lists))
     except Exception:
@@ -1682,7 +1683,7 @@ def prepare_members(recorder):
     recorder.output.flush()
     length = cluster.hubs[0].get_status()["length"]
     for node in cluster.nodes:
-        node.get_json(f"/v1/digest?min_confirmed_length={length}")
+        node.get_body(f"/v1/digest?min_confirmed_length={length}")
 
 
 def record_run(options, root):
@@ -1748,7 +1749,7 @@ def record_run(options, root):
         result["stop"] = get_time()
         cluster.run_command("heal")
         for node in cluster.nodes:
-            if not cluster.get_process_id(node):
+            if not node.get_process_id():
                 cluster.store_clock_advance(node, shared["advance_seconds"].value)
         cluster.run_command("start", *cluster.nodes, check=False)
         wait_for_convergence(recorder, result)

@@ -7,7 +7,7 @@ import random
 import re
 import shutil
 
-from fault_tests.harness.aged_support import encode_varint, sign_first_run
+from fault_tests.harness.signing import encode_varint, sign_first_run
 from fault_tests.promise_check.record_load import (
     Connection,
     change_members,
@@ -25,7 +25,7 @@ def shorten_generations(founder, log_count):
     entry = encode_varint(0) + bytes([0, 0, 2, 0, 2, 1, 8]) + encode_varint(log_count) + b"\0"
     entry_id, bundle = sign_first_run(founder, bytes(16), entry)
     founder.send_request("POST", "/v1/bundle", bundle)
-    if (receipt := founder.get_json(f"/v1/operations/{entry_id}?wait=confirmed")).get("status") != "confirmed":
+    if (receipt := founder.get_body(f"/v1/operations/{entry_id}?wait=confirmed")).get("status") != "confirmed":
         raise RuntimeError(f"the change of the generation size is not confirmed: {receipt}")
 
 
@@ -127,7 +127,7 @@ class Operator:
             return
         await self.acquire_nodes([node])
         stop_time, status = get_time(), 0
-        if fate == "imported" and self.cluster.get_process_id(node):
+        if fate == "imported" and node.get_process_id():
             status, bundle, _ = await asyncio.to_thread(node.send_raw_request, "GET", "/v1/bundle")
         await injector.run_command("stop", node)
         self.recorder.shared["key_counts"][self.cluster.nodes.index(node)] += 1

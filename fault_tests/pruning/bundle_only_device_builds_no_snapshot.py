@@ -4,18 +4,24 @@ Trigger: the device gets 500,000 entries through bundles. With --control it is l
 minutes after the last candidate, so this script takes up to 12 minutes.
 """
 
-from fault_tests.harness.restore_support import *
+import time
+
+from fault_tests.harness.aging import write_filler_entries
+from fault_tests.harness.api import wait_until_synchronized
+from fault_tests.harness.deployment import start_device, start_hubs
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.scenario import log_step, run_scenario
 
 PRUNING_TIMEOUT = 660
 
 
 def run_test(root):
-    hubs = create_hubs(root, 1)
-    hub, device = hubs[0], create_device(root, "tablet", hubs)
+    hubs = start_hubs(root, 1)
+    hub, device = hubs[0], start_device(root, "tablet", hubs)
     if not IS_CONTROL:
-        device.stop_process().start_offline().wait_until_readable()
+        device.stop_process().start_offline().wait_until_ready(needs_quorum=False)
     for _ in range(5):
-        hub.write_many(100_000, value_bytes=40)
+        write_filler_entries(hub, 100_000, value_bytes=40, key_count=1000)
         if not IS_CONTROL:
             time.sleep(2)
             hub.run_command(

@@ -7,7 +7,9 @@ A device at a site with no link follows "A site with no link" of docs/operations
 import os
 import time
 
-from fault_tests.harness.core_support import IS_CONTROL, poll_until, run_scenario, wait_until
+from fault_tests.harness.mesh import run_mesh_scenario
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.waiting import poll_until, wait_until
 
 
 def measure_megabytes(node):
@@ -24,7 +26,7 @@ def check_pruning(cluster):
             operations = [
                 {"type": "kv.put", "key": f"key-{index % 100}", "value": os.urandom(12).hex()} for index in range(10000)
             ]
-            hub.write_operations(operations, "?wait=confirmed")
+            hub.send_operations(operations, wait="confirmed")
         time.sleep(1.5)  # The hub builds a snapshot after 1 s.
         if not IS_CONTROL:
             device.import_bundle(
@@ -40,4 +42,4 @@ def check_pruning(cluster):
     )
 
 
-run_scenario(check_pruning)
+run_mesh_scenario(check_pruning)

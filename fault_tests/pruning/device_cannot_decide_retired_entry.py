@@ -4,7 +4,11 @@ Another device wrote the entries two generations of logs ago. The tablet has pru
 them. With --control, no generation passes.
 """
 
-from fault_tests.harness.fleet_support import *
+import sys
+
+from fault_tests.harness.aging import prune_history, retire_logs, shorten_generations, start_device_from_snapshot
+from fault_tests.harness.mesh import run_mesh_scenario
+from fault_tests.harness.options import IS_CONTROL
 
 IS_FAST_FORWARD = "--fast-forward" in sys.argv
 
@@ -18,7 +22,7 @@ def check_decisions(cluster):
     ids = {}
     for item in ["rice", "oil"]:
         operation = {"type": "stock.receive", "site": "north", "item": item, "quantity": 100}
-        ids[item] = other.write_operation(operation, "?wait=confirmed")["id"]
+        ids[item] = other.write_operation(operation, wait="confirmed")["id"]
     retire_logs(cluster, other)
     if IS_FAST_FORWARD:
         start_device_from_snapshot(cluster, hub, tablet)
@@ -27,7 +31,7 @@ def check_decisions(cluster):
 
     violations = []
     for item, arguments in [("rice", ["reverse"]), ("oil", ["amend", "--quantity", "10"])]:
-        card = tablet.get_json(f"/v1/stock-card?site=north&item={item}")
+        card = tablet.get_body(f"/v1/stock-card?site=north&item={item}")
         if [line["id"] for line in card["items"]] != [ids[item]]:
             raise RuntimeError(f"expected the entry {ids[item]} on the tablet's card: {card}")
         result = tablet.run_command(*arguments, ids[item], "--wait", check=False)
@@ -37,4 +41,4 @@ def check_decisions(cluster):
     return violations
 
 
-run_scenario(check_decisions)
+run_mesh_scenario(check_decisions)

@@ -6,13 +6,10 @@ to one snapshot, so that their histories have only a chain state. With --control
 
 import signal
 
-from fault_tests.harness.aged_support import (
-    IS_CONTROL,
-    run_scenario,
-    shorten_generations,
-    wait_until,
-    write_filler_entries,
-)
+from fault_tests.harness.aging import shorten_generations, write_filler_entries
+from fault_tests.harness.mesh import run_mesh_scenario
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.waiting import wait_until
 
 START_COUNT = 400
 
@@ -22,14 +19,16 @@ def check_growth(cluster):
     cluster.start_database(hub, {node: ("writer",) for node in [tablet, idle, other]})
     shorten_generations(hub, 20)
     for node in [tablet, idle, other]:
-        node.stop_process(signal.SIGTERM)
+        node.stop_process()
     node = other if IS_CONTROL else tablet
     for _ in range(START_COUNT):
-        node.start_process(wait=False, peers=[hub])
+        node.spawn_process(peers=[hub])
         wait_until(
-            lambda: node.put_value("started", 20000).get("status") == "confirmed", f"a write on {node}", interval=0.005
+            lambda: node.send_value("started", wait="confirmed", timeout_ms=20000)[1].get("status") == "confirmed",
+            f"a write on {node}",
+            interval=0.005,
         )
-        node.stop_process()
+        node.stop_process(signal.SIGKILL)
     write_filler_entries(hub, 3 * 65536 - hub.get_status()["confirmed_length"])
     wait_until(lambda: hub.get_status()["snapshot_length"] >= 3 * 65536, "the newest snapshot")
     sizes = []
@@ -40,7 +39,7 @@ def check_growth(cluster):
             lambda: device.send_request("GET", "/v1/history?from=1000&limit=1")[0] == 410,
             f"the fast-forward of {device}",
         )
-        device.stop_process(signal.SIGTERM)
+        device.stop_process()
         newest_segment = max(path for path in (device.directory / "data/history").iterdir() if path.name[0].isdigit())
         sizes.append(newest_segment.stat().st_size)
     print(f"the chain states of {tablet} and {idle} have {sizes} bytes")
@@ -51,4 +50,4 @@ def check_growth(cluster):
     )
 
 
-run_scenario(check_growth)
+run_mesh_scenario(check_growth)

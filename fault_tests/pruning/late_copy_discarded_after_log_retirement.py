@@ -9,7 +9,10 @@ import re
 import signal
 import time
 
-from fault_tests.harness.core_support import IS_CONTROL, LogAging, poll_until, run_scenario, wait_until
+from fault_tests.harness.aging import LogAging
+from fault_tests.harness.mesh import run_mesh_scenario
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.waiting import poll_until, wait_until
 
 DAMAGED_ITEM = "Zq7#xW"
 
@@ -40,9 +43,9 @@ def check_late_copy(cluster):
         tablet.write_operation({"type": "stock.receive", "site": "north", "item": item, "quantity": 5})
         for item in ["rice", DAMAGED_ITEM, "rice"]
     ]
-    wait_until(lambda: neighbour.get_receipt(writes[-1]["id"])["status"], "the neighbour's copy")
-    neighbour.stop_process(signal.SIGTERM)
-    tablet.stop_process()
+    wait_until(lambda: neighbour.find_receipt(writes[-1]["id"]).get("status"), "the neighbour's copy")
+    neighbour.stop_process()
+    tablet.stop_process(signal.SIGKILL)
     damage_item(tablet)
     time.sleep(1)  # The proxies discard the bytes of closed connections.
     cluster.network.heal_partitions()
@@ -53,7 +56,7 @@ def check_late_copy(cluster):
         "the remedy",
     )
     hub.run_command(*command[1].split())
-    wait_until(lambda: hub.get_receipt(writes[-1]["id"])["status"] == "confirmed", "the kept writes")
+    wait_until(lambda: hub.find_receipt(writes[-1]["id"]).get("status") == "confirmed", "the kept writes")
 
     neighbour.start_process()
     cluster.wait_until_synchronized(hub, [neighbour])
@@ -66,4 +69,4 @@ def check_late_copy(cluster):
     return [f"the neighbour's copy of the waived write {writes[1]['id']} is no conflict after 30 s"]
 
 
-run_scenario(check_late_copy)
+run_mesh_scenario(check_late_copy)

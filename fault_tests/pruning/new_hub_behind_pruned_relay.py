@@ -6,7 +6,10 @@ confirmer. It has the hub as a peer, and can reach it. With --control, the table
 
 import time
 
-from fault_tests.harness.aged_support import IS_CONTROL, run_scenario, wait_until, write_filler_entries
+from fault_tests.harness.aging import write_filler_entries
+from fault_tests.harness.mesh import run_mesh_scenario
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.waiting import wait_until
 
 
 def check_promotion(cluster):
@@ -19,7 +22,7 @@ def check_promotion(cluster):
     # The member with the lowest key becomes the site's relay. Half of all keys have that order.
     for attempt in range(64):
         new_hub.directory = cluster.root / f"hub-1-{attempt}"
-        new_hub.initialize_directory(hub)
+        new_hub.initialize(hub)
         if new_hub.public_key > tablet.public_key:
             break
     write_filler_entries(hub, 1000)
@@ -45,4 +48,4 @@ def check_promotion(cluster):
     return [f"the promotion still fails after 90 s: {result.stderr.strip()}"]
 
 
-run_scenario(check_promotion)
+run_mesh_scenario(check_promotion)

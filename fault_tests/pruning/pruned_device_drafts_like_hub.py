@@ -4,14 +4,18 @@ A loss is acknowledged under release 0.3.0. After the raise, another shipment lo
 tablet that has skipped all that amends the first and the last receipt. With --control, the hub amends them.
 """
 
-from fault_tests.harness.fleet_support import *
+from fault_tests.harness.aging import start_device_from_snapshot
+from fault_tests.harness.mesh import run_mesh_scenario
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.shipments import deliver_rice
+from fault_tests.harness.upgrades import start_old_database, upgrade_database
 
 
 def check_amendments(cluster):
     hub, tablet = cluster.create_node("hub-0"), cluster.create_node("tablet", "north")
 
     def write_operation(type_name, **fields):
-        return hub.write_operation({"type": type_name, **fields}, "?wait=confirmed")["id"]
+        return hub.write_operation({"type": type_name, **fields}, wait="confirmed")["id"]
 
     start_old_database(cluster, hub)
     _, receipt_id = deliver_rice(hub, "first", 50, 40)
@@ -36,4 +40,4 @@ def check_amendments(cluster):
     return [] if quantities == [7] else [f"the losses are {quantities}; expected the second shipment's 7"]
 
 
-run_scenario(check_amendments)
+run_mesh_scenario(check_amendments)

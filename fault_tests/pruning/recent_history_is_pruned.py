@@ -3,16 +3,17 @@
 A tablet is off while 200,000 entries are confirmed, and then catches up. With --control, it stays on.
 """
 
-import signal
-
-from fault_tests.harness.aged_support import IS_CONTROL, poll_until, run_scenario, wait_until, write_filler_entries
+from fault_tests.harness.aging import write_filler_entries
+from fault_tests.harness.mesh import run_mesh_scenario
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.waiting import poll_until, wait_until
 
 
 def check_recent_history(cluster):
     hub, tablet = cluster.create_node("hub-0"), cluster.create_node("north-1", "north")
     cluster.start_database(hub, {tablet: ("writer",)})
     if not IS_CONTROL:
-        tablet.stop_process(signal.SIGTERM)
+        tablet.stop_process()
     for _ in range(20):
         write_filler_entries(hub, 10000)
         cluster.wait_until_synchronized(hub, [tablet] if IS_CONTROL else [])
@@ -29,4 +30,4 @@ def check_recent_history(cluster):
     ]
 
 
-run_scenario(check_recent_history)
+run_mesh_scenario(check_recent_history)

@@ -4,7 +4,10 @@ Two offline devices issue the same stock, which leaves an open conflict. Two gen
 installs a snapshot. With --control, no generation passes. See `LogAging` for --process-starts.
 """
 
-from fault_tests.harness.core_support import IS_CONTROL, LogAging, run_scenario, wait_until
+from fault_tests.harness.aging import LogAging
+from fault_tests.harness.mesh import run_mesh_scenario
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.waiting import wait_until
 
 
 def check_correction(cluster):
@@ -18,13 +21,13 @@ def check_correction(cluster):
         "item": "insulin",
         "quantity": quantity,
     }
-    hub.write_operation(build_movement("receive", 10), "?wait=confirmed")
+    hub.write_operation(build_movement("receive", 10), wait="confirmed")
     cluster.wait_until_synchronized(hub, [first, second])
     cluster.network.partition_nodes([second], cluster.nodes)
     conflict_id = second.write_operation(build_movement("issue", 7))["id"]
-    first.write_operation(build_movement("issue", 8), "?wait=confirmed")
+    first.write_operation(build_movement("issue", 8), wait="confirmed")
     cluster.network.heal_partitions()
-    wait_until(lambda: hub.get_receipt(conflict_id)["status"] == "confirmed", "the conflict")
+    wait_until(lambda: hub.find_receipt(conflict_id).get("status") == "confirmed", "the conflict")
 
     if not IS_CONTROL:
         aging.retire_logs(first)
@@ -44,4 +47,4 @@ def check_correction(cluster):
     return violations
 
 
-run_scenario(check_correction)
+run_mesh_scenario(check_correction)

@@ -5,10 +5,12 @@ The first signature is cut out of the file, which needs no key. The hub imports 
 With --control, the batch is unchanged.
 """
 
-import signal
 import struct
 
-from fault_tests.harness.core_support import IS_CONTROL, encode_bundle, poll_until, run_scenario, wait_until
+from fault_tests.harness.mesh import run_mesh_scenario
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.signing import encode_bundle
+from fault_tests.harness.waiting import poll_until, wait_until
 
 RUN_COUNT_OFFSET = 2 + 32 + 16 + 16 + 1 + 32  # docs/formats/packs.md, Containers
 RUN_BYTES = 1 + 32 + 64 + 8
@@ -25,13 +27,13 @@ def check_backlog(cluster):
     hub, tablet = cluster.create_node("hub-0"), cluster.create_node("tablet")
     cluster.start_database(hub, {tablet: ("writer",)})
     cluster.network.partition_nodes([tablet], [hub])
-    tablet.put_value("first")
-    hub.stop_process(signal.SIGTERM)
+    tablet.send_value("first")
+    hub.stop_process()
     hub.start_process()
-    position = hub.put_value("next-term", 20000)["position"]
+    position = hub.send_value("next-term", wait="confirmed", timeout_ms=20000)[1]["position"]
     tablet.import_bundle(hub.send_request("GET", "/v1/bundle")[1])
     wait_until(lambda: tablet.get_status()["confirmed_length"] > position, "the imported checkpoints")
-    write = tablet.put_value("second")
+    write = tablet.send_value("second")[1]
 
     batch = read_last_batch(tablet.send_request("GET", "/v1/bundle")[1])
     if batch[:2] != b"\1\1" or batch[RUN_COUNT_OFFSET] != 2:
@@ -42,10 +44,10 @@ def check_backlog(cluster):
     cluster.network.heal_partitions()
     tablet.wait_until_ready()
 
-    is_confirmed = lambda: hub.get_receipt(write["id"])["status"] == "confirmed"
+    is_confirmed = lambda: hub.find_receipt(write["id"])["status"] == "confirmed"
     if poll_until(is_confirmed, 30):
         return []
-    hub.stop_process(signal.SIGTERM)
+    hub.stop_process()
     hub.start_process()
     if poll_until(is_confirmed, 30):
         return ["the write was confirmed only after a restart of the hub"]
@@ -53,4 +55,4 @@ def check_backlog(cluster):
     return [f"the connected tablet's write {write['id']} is not confirmed after 60 s and a restart of the hub"]
 
 
-run_scenario(check_backlog)
+run_mesh_scenario(check_backlog)

@@ -4,10 +4,12 @@ A tablet with a backlog returns after two generations. Only its camp's relay has
 after the newest snapshot. With --control, it was enrolled before that snapshot. See `LogAging` for --process-starts.
 """
 
-import signal
 import time
 
-from fault_tests.harness.core_support import IS_CONTROL, LogAging, poll_until, run_scenario
+from fault_tests.harness.aging import LogAging
+from fault_tests.harness.mesh import run_mesh_scenario
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.waiting import poll_until
 
 
 def check_backlog(cluster):
@@ -16,14 +18,14 @@ def check_backlog(cluster):
     aging = LogAging(cluster, hub)
     cluster.start_database(hub, {other: ("writer",), tablet: ("writer",)})
     cluster.network.partition_nodes([tablet], [hub, other])
-    write = tablet.put_value("backlog")
-    tablet.stop_process(signal.SIGTERM)
+    write = tablet.send_value("backlog")[1]
+    tablet.stop_process()
 
     aging.retire_logs(other)
     aging.enrol_from_snapshot(relay, "writer", is_enrolled_first=IS_CONTROL)
     time.sleep(1)
     tablet.start_process()
-    if poll_until(lambda: tablet.get_receipt(write["id"])["status"] == "confirmed", 90, 0.5):
+    if poll_until(lambda: tablet.find_receipt(write["id"]).get("status") == "confirmed", 90, 0.5):
         return []
     if not relay.get_status()["quorum"]:
         raise RuntimeError("the relay has no quorum")
@@ -31,4 +33,4 @@ def check_backlog(cluster):
     return [f"the tablet's write {write['id']} is not confirmed after 90 s beside a relay with a quorum"]
 
 
-run_scenario(check_backlog)
+run_mesh_scenario(check_backlog)

@@ -4,7 +4,9 @@ An offline tablet is removed, and its replacement is enrolled. The tablet return
 has an uplink. With --control, that device was enrolled before the tablet went offline.
 """
 
-from fault_tests.harness.core_support import IS_CONTROL, poll_until, run_scenario
+from fault_tests.harness.mesh import run_mesh_scenario
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.waiting import poll_until
 
 
 def check_upload(cluster):
@@ -15,21 +17,21 @@ def check_upload(cluster):
     )
     cluster.start_database(hub, {tablet: ("writer",), **({relay: ("writer",)} if IS_CONTROL else {})})
     cluster.network.partition_nodes([tablet], cluster.nodes)
-    write = tablet.put_value("backlog")
+    write = tablet.send_value("backlog")[1]
     hub.run_command("member", "remove", tablet.name)
     if not IS_CONTROL:
-        relay.initialize_directory(hub)
+        relay.initialize(hub)
         hub.set_roles(relay, "writer")
         relay.start_process()
     cluster.wait_until_synchronized(hub, [relay])
 
     cluster.network.blocked -= {(tablet, relay), (relay, tablet)}
-    if poll_until(lambda: tablet.get_receipt(write["id"])["reason"] == "writer_revoked", 90, 0.5):
+    if poll_until(lambda: tablet.find_receipt(write["id"]).get("reason") == "writer_revoked", 90, 0.5):
         return []
-    print(tablet.describe_status(), relay.describe_status(), "a new write:", tablet.put_value("later"), sep="\n")
+    print(tablet.describe_status(), relay.describe_status(), "a new write:", tablet.send_value("later")[1], sep="\n")
     return [
-        f"after 90 s, the tablet shows {tablet.get_receipt(write['id'])}, and the hub {hub.get_receipt(write['id'])}"
+        f"after 90 s, the tablet shows {tablet.find_receipt(write['id'])}, and the hub {hub.find_receipt(write['id'])}"
     ]
 
 
-run_scenario(check_upload)
+run_mesh_scenario(check_upload)

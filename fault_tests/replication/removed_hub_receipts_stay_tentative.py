@@ -7,7 +7,9 @@ With --control, the removed member is a device instead.
 import threading
 import time
 
-from fault_tests.harness.core_support import IS_CONTROL, poll_until, run_scenario, wait_until
+from fault_tests.harness.mesh import run_mesh_scenario
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.waiting import poll_until, wait_until
 
 
 def check_receipts(cluster):
@@ -20,7 +22,7 @@ def check_receipts(cluster):
 
     def write_continuously():
         while not stop_event.wait(0.02):
-            if entry_id := member.put_value("key").get("id"):
+            if entry_id := member.send_value("key")[1].get("id"):
                 entry_ids.append(entry_id)
 
     thread = threading.Thread(target=write_continuously, daemon=True)
@@ -30,12 +32,12 @@ def check_receipts(cluster):
     time.sleep(1)
     stop_event.set()
     thread.join()
-    wait_until(lambda: hubs[0].get_receipt(entry_ids[-1])["status"] == "confirmed", "the last write on a hub")
-    if hubs[0].get_receipt(entry_ids[-1])["reason"] != "writer_revoked":
+    wait_until(lambda: hubs[0].find_receipt(entry_ids[-1]).get("status") == "confirmed", "the last write on a hub")
+    if hubs[0].find_receipt(entry_ids[-1])["reason"] != "writer_revoked":
         raise RuntimeError("no write is ordered after the removal")
 
     list_tentative_ids = lambda: [
-        entry_id for entry_id in entry_ids if member.get_receipt(entry_id)["status"] != "confirmed"
+        entry_id for entry_id in entry_ids if member.find_receipt(entry_id)["status"] != "confirmed"
     ]
     if poll_until(lambda: not list_tentative_ids(), 40, 1):
         return []
@@ -46,4 +48,4 @@ def check_receipts(cluster):
     ]
 
 
-run_scenario(check_receipts)
+run_mesh_scenario(check_receipts)

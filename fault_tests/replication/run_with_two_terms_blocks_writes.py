@@ -6,15 +6,19 @@ With --control, both nodes import the first signature.
 """
 
 import re
+import signal
 import time
 
-from fault_tests.harness.core_support import IS_CONTROL, encode_varint, poll_until, run_scenario, sign_first_run
+from fault_tests.harness.mesh import run_mesh_scenario
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.signing import encode_varint, sign_first_run
+from fault_tests.harness.waiting import poll_until
 
 
 def check_dependent_write(cluster):
     hub, tablet, stolen = cluster.create_node("hub-0"), cluster.create_node("tablet"), cluster.create_node("stolen")
     cluster.start_database(hub, {tablet: ("writer",), stolen: ("writer",)})
-    stolen.stop_process()
+    stolen.stop_process(signal.SIGKILL)
     checkpoint_count = tablet.get_status()["checkpoint_count"]
     empty_entry = encode_varint(int(time.time()) * 2000) + encode_varint(checkpoint_count) + bytes([0, 5])
     entry_id, valid_bundle = sign_first_run(stolen, bytes(16), empty_entry)
@@ -22,8 +26,8 @@ def check_dependent_write(cluster):
 
     cluster.network.partition_nodes([tablet], cluster.nodes)
     tablet.import_bundle(valid_bundle)
-    poll_until(lambda: tablet.get_receipt(entry_id)["status"], 5)
-    write = tablet.put_value("honest")
+    poll_until(lambda: tablet.find_receipt(entry_id).get("status"), 5)
+    write = tablet.send_value("honest")[1]
     hub.send_request("POST", "/v1/bundle", valid_bundle if IS_CONTROL else foreign_bundle)
     cluster.network.heal_partitions()
     tablet.wait_until_ready()
@@ -33,7 +37,7 @@ def check_dependent_write(cluster):
         for node in [hub, tablet]:
             for command in re.findall(r"`kumo (log waive [^`]+)`", " ".join(node.get_status()["problems"])):
                 hub.run_command(*command.split(), check=False)
-        return hub.get_receipt(write["id"]).get("status") == "confirmed"
+        return hub.find_receipt(write["id"]).get("status") == "confirmed"
 
     if poll_until(is_write_confirmed, 60, 1):
         return []
@@ -43,4 +47,4 @@ def check_dependent_write(cluster):
     return [f"the connected tablet's write {write['id']} is not confirmed after 60 s"]
 
 
-run_scenario(check_dependent_write)
+run_mesh_scenario(check_dependent_write)

@@ -6,10 +6,12 @@ See `LogAging` for --process-starts.
 """
 
 import shutil
-import signal
 import time
 
-from fault_tests.harness.core_support import IS_CONTROL, LogAging, run_scenario, wait_until
+from fault_tests.harness.aging import LogAging
+from fault_tests.harness.mesh import run_mesh_scenario
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.waiting import wait_until
 
 
 def check_receipt(cluster):
@@ -17,9 +19,9 @@ def check_receipt(cluster):
     aging = LogAging(cluster, hub)
     cluster.start_database(hub, {other: ("writer",), tablet: ("writer",)})
     write = tablet.write_operation(
-        {"type": "stock.receive", "site": "north", "item": "rice", "quantity": 7}, "?wait=confirmed"
+        {"type": "stock.receive", "site": "north", "item": "rice", "quantity": 7}, wait="confirmed"
     )
-    tablet.stop_process(signal.SIGTERM)
+    tablet.stop_process()
     if not IS_CONTROL:
         aging.retire_logs(other)
     aging.enrol_from_snapshot(witness, "writer")
@@ -35,8 +37,8 @@ def check_receipt(cluster):
         return []
     print(tablet.describe_status())
     return [
-        f"the tablet answers {status_code} {response} for its own write; the hub answers {hub.get_receipt(write['id'])}"
+        f"the tablet answers {status_code} {response} for its own write; the hub answers {hub.find_receipt(write['id'])}"
     ]
 
 
-run_scenario(check_receipt)
+run_mesh_scenario(check_receipt)

@@ -4,7 +4,12 @@ A delivery that is diverted to a third site becomes a conflict, and is corrected
 none does.
 """
 
-from fault_tests.harness.upgrades_support import *
+from fault_tests.harness.aging import advance_short_periods
+from fault_tests.harness.fleet import run_fleet_scenario
+from fault_tests.harness.operations import build_stock
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.scenario import check_condition
+from fault_tests.harness.waiting import poll_until
 
 
 def run_test(fleet):
@@ -20,9 +25,9 @@ def run_test(fleet):
     fleet.connect(tablet, idle_seconds=0)
     hub.write_confirmed({"type": "conflict.correct", "id": receipt["id"]})
     if not IS_CONTROL:
-        advance_periods(hub, 2)
-    card = poll_until(lambda: [hub.list_items("stock-card", site="south", item="rice")], 20)
-    fleet.check_condition(card, "the hub serves the card of the third site")
+        advance_short_periods(hub, 2)
+    card = poll_until(lambda: [hub.list_items("/v1/stock-card", site="south", item="rice")], 20)
+    check_condition(card, "the hub serves the card of the third site")
 
 
-run_scenario(run_test)
+run_fleet_scenario(run_test)

@@ -3,13 +3,19 @@
 The lot has 120,000 issues. The control has 20,000.
 """
 
-from fault_tests.harness.connectors_support import *
+import json
+import time
+
+from fault_tests.harness.aging import wait_until_pruned
+from fault_tests.harness.deployment import add_device, start_hub
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.scenario import run_scenario
 
 
-def run_test(root, is_control):
+def run_test(root):
     hub = start_hub(root)
     tablet = add_device(root, hub, "tablet")
-    issue_count, goods = 20_000 if is_control else 120_000, {"item": "ors", "lot": "A17"}
+    issue_count, goods = 20_000 if IS_CONTROL else 120_000, {"item": "ors", "lot": "A17"}
     hub.write_operations(
         [{"type": "stock.receive", "site": f"camp-{index}", **goods, "quantity": 1_000} for index in range(150)]
     )
@@ -28,7 +34,7 @@ def run_test(root, is_control):
     recall = json.loads(result.stdout)
     if result.returncode == 0 and (len(recall["outflows"]) == issue_count or not recall["has_all_outflows"]):
         return []
-    tablet.disconnect()
+    tablet.set_connected(False)
     time.sleep(2)
     offline_result = tablet.run_command("recall", "--item", "ors", "--lot", "A17", check=False)
     return [

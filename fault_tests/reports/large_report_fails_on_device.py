@@ -3,12 +3,17 @@
 The database has 300,000 counted stock rows. In the control the device has no tentative entry.
 """
 
-from fault_tests.harness.connectors_support import *
+import threading
+
+from fault_tests.harness.aging import wait_until_pruned
+from fault_tests.harness.deployment import add_device, start_hub
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.scenario import run_scenario
 
 ROW_COUNT, WRITE_LENGTH = 300_000, 100_000
 
 
-def run_test(root, is_control):
+def run_test(root):
     hub = start_hub(root)
     tablet = add_device(root, hub, "tablet")
     for start in range(0, ROW_COUNT, WRITE_LENGTH):
@@ -30,7 +35,7 @@ def run_test(root, is_control):
     has_finished = threading.Event()
 
     def write_until_finished():
-        while not (is_control or has_finished.is_set()):
+        while not (IS_CONTROL or has_finished.is_set()):
             tablet.write_operation({"type": "stock.receive", "site": "camp-1", "item": "item-1", "quantity": 1})
 
     writer = threading.Thread(target=write_until_finished, daemon=True)

@@ -3,7 +3,10 @@
 An offline tablet issues 40 units, types 4, and amends that. --control types 40 at once.
 """
 
-from fault_tests.harness.rights_support import *
+from fault_tests.harness.fleet import run_fleet_scenario
+from fault_tests.harness.operations import build_stock
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.scenario import check_condition
 
 
 def run_test(fleet):
@@ -18,10 +21,10 @@ def run_test(fleet):
     fleet.connect(tablet, idle_seconds=0)
     recall = hub.get_json("/v1/reports/recall", item="insulin", lot="L1")
     print(f"recall: {recall['outflows']}; has_all_outflows={recall['has_all_outflows']}")
-    print(f"goods of the conflicts: {[conflict['goods'] for conflict in hub.list_items('conflicts')]}")
-    print(f"preview of the correction: {[group['changes'] for group in hub.list_items('conflict-groups')]}")
+    print(f"goods of the conflicts: {[conflict['goods'] for conflict in hub.list_items('/v1/conflicts')]}")
+    print(f"preview of the correction: {[group['changes'] for group in hub.list_items('/v1/conflict-groups')]}")
     total = -sum(outflow["change"] for outflow in recall["outflows"])
-    fleet.check_condition(total == 40, f"the recall reports outflows of {total} units, expected 40")
+    check_condition(total == 40, f"the recall reports outflows of {total} units, expected 40")
 
 
-run_scenario(run_test)
+run_fleet_scenario(run_test)

@@ -5,9 +5,13 @@ can reach every hub, and asks for a recall and another site's card. With --contr
 """
 
 import shutil
+import signal
 import time
 
-from fault_tests.harness.aged_support import IS_CONTROL, run_scenario, wait_until, write_filler_entries
+from fault_tests.harness.aging import write_filler_entries
+from fault_tests.harness.mesh import run_mesh_scenario
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.waiting import wait_until
 
 
 def check_reports(cluster):
@@ -31,7 +35,7 @@ def check_reports(cluster):
         "the last snapshot",
     )
 
-    local_hub.stop_process()
+    local_hub.stop_process(signal.SIGKILL)
     if not IS_CONTROL:
         shutil.rmtree(local_hub.directory / "data")
     cluster.network.rates.update({(node, local_hub): 100000 for node in [first, second, tablet]})
@@ -53,4 +57,4 @@ def check_reports(cluster):
     return [f"after 45 s, the recall is {recall}, and the card is {card}"]
 
 
-run_scenario(check_reports)
+run_mesh_scenario(check_reports)

@@ -8,26 +8,30 @@ import datetime
 import sys
 import time
 
+from fault_tests.harness.cluster import Cluster
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.scenario import run_scenario
+from fault_tests.harness.waiting import wait_until
+
 sys.dont_write_bytecode = True
-from fault_tests.harness.history_support import Cluster, run_scenario, wait_until
 
 
-def check_postings(root, is_control):
-    with Cluster(root, 1) as cluster:
+def check_postings(root):
+    with Cluster(root, 1, 1, 1) as cluster:
         hub, [device], row = cluster.hub, cluster.devices, {"site": "north", "item": "rice"}
-        typo = hub.write_operation({"type": "stock.receive", **row, "quantity": 1000}, "?wait=confirmed")
+        typo = hub.write_operation({"type": "stock.receive", **row, "quantity": 1000}, wait="confirmed")
         cluster.wait_for_convergence()
         cluster.run_command("partition", device)
         if (status := hub.send_request("DELETE", f"/v1/members/{device.name}")[0]) != 200:
             raise RuntimeError(f"the removal got status {status}")
         entry = device.write_operation(
             {"type": "stock.issue", **row, "quantity": 1}
-            if is_control
+            if IS_CONTROL
             else {"type": "stock.count", **row, "counted": 1}
         )
         cluster.run_command("heal")
         receipt = wait_until(
-            lambda: (body := hub.get_json(f"/v1/operations/{entry['id']}")).get("status") == "confirmed" and body,
+            lambda: (body := hub.get_body(f"/v1/operations/{entry['id']}")).get("status") == "confirmed" and body,
             "the removed device's entry",
         )
         print("the removed device's entry is", receipt["outcome"], receipt["reason"])
@@ -37,7 +41,7 @@ def check_postings(root, is_control):
             {"type": "entry.amend", "id": typo["id"], "item": "rice", "quantity": 100},
             {"type": "stock.receive", **row, "quantity": 30, "occurred_at": yesterday},
         ):
-            if (response := hub.try_operation(operation, "?wait=confirmed"))[0] != 200:
+            if (response := hub.send_operation(operation, wait="confirmed"))[0] != 200:
                 print("refused:", response)
                 return False
         time.sleep(8)  # The leader reconciles a row 5 s after its last flag.

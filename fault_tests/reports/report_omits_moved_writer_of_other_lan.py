@@ -4,7 +4,11 @@ A tablet whose `--site` is not `camp-1` is limited to that site, and issues 30 t
 `camp-2`. With --control, its sites stay unchanged.
 """
 
-from fault_tests.harness.reports_support import *
+from fault_tests.harness.fleet import run_fleet_scenario
+from fault_tests.harness.operations import build_stock
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.scenario import check_condition
+from fault_tests.harness.waiting import wait_until
 
 
 def run_test(fleet):
@@ -21,7 +25,7 @@ def run_test(fleet):
     if not IS_CONTROL:
         hub.write_confirmed({"type": "member.set_sites", "member": "tablet", "sites": ["camp-2"]})
     names = list_writer_names()
-    fleet.check_condition("tablet" in names, f"expected the tablet among unsynchronized_writers, got {names}")
+    check_condition("tablet" in names, f"expected the tablet among unsynchronized_writers, got {names}")
 
 
-run_scenario(run_test)
+run_fleet_scenario(run_test)

@@ -5,12 +5,16 @@ Promise L18: a decision on a void entry is `not_found`. For a `loss.acknowledge`
 
 import sys
 
+from fault_tests.harness.aging import advance_periods
+from fault_tests.harness.cluster import Cluster
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.scenario import run_scenario
+
 sys.dont_write_bytecode = True
-from fault_tests.harness.history_support import Cluster, run_scenario
 
 
-def check_reversals(root, is_control):
-    with Cluster(root, 1, "--period-entries", "200") as cluster:
+def check_reversals(root):
+    with Cluster(root, 1, 1, 1, "--period-entries", "200") as cluster:
         hub, route = (
             cluster.hub,
             {
@@ -35,10 +39,10 @@ def check_reversals(root, is_control):
             hub.write_operation({"type": "loss.acknowledge", "site": "north", "item": "oil", "quantity": 10}),
         ]
         for target in targets:
-            hub.write_operation({"type": "entry.reverse", "id": target["id"]}, "?wait=confirmed")
-        hub.advance_periods(1 if is_control else 2)
+            hub.write_operation({"type": "entry.reverse", "id": target["id"]}, wait="confirmed")
+        advance_periods(hub, 1 if IS_CONTROL else 2)
         statuses = [
-            hub.try_operation({"type": "entry.reverse", "id": target["id"]}, "?wait=confirmed")[0] for target in targets
+            hub.send_operation({"type": "entry.reverse", "id": target["id"]}, wait="confirmed")[0] for target in targets
         ]
         row, losses = (
             hub.get_stock_row("depot", "rice"),

@@ -7,23 +7,25 @@ A refusal, or a warning in the report or in a status, also passes.
 import json
 import time
 
-from fault_tests.harness.rollout_support import DAY, IS_CONTROL, run_script
+from fault_tests.harness.clocks import DAY_SECONDS
+from fault_tests.harness.hosts import run_hosts_scenario
+from fault_tests.harness.options import IS_CONTROL
 
 
 def check_promise(network):
     hub = network.create_hubs()[0]
     tablet = network.enrol_device(hub, "tablet", network.create_site("camp-1", 11), 11, "--site", "camp-1")
-    hub.write({"type": "stock.receive", "site": "camp-1", "item": "soap", "quantity": 100}, "--wait")
+    hub.write_operation({"type": "stock.receive", "site": "camp-1", "item": "soap", "quantity": 100}, "--wait")
     tablet.cut_power()
-    tablet.start(clock_error_seconds=0 if IS_CONTROL else -3 * 365 * DAY)
-    tablet.run("status", "--wait")
+    tablet.start_process(clock_error_seconds=0 if IS_CONTROL else -3 * 365 * DAY_SECONDS)
+    tablet.run_command("status", "--wait")
     time.sleep(10)
-    if "error" in tablet.write(
+    if "error" in tablet.write_operation(
         {"type": "stock.issue", "site": "camp-1", "item": "soap", "quantity": 30}, "--wait", check=False
     ):
         return None
     time.sleep(10)
-    result = hub.run("site-report", "--site", "camp-1", "--from", network.format_time(-DAY), "--json")
+    result = hub.run_command("site-report", "--site", "camp-1", "--from", network.format_time(-DAY_SECONDS), "--json")
     row = json.loads(result.stdout)["items"][0]
     messages = [
         message
@@ -38,4 +40,4 @@ def check_promise(network):
         )
 
 
-run_script(check_promise)
+run_hosts_scenario(check_promise)

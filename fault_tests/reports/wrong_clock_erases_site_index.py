@@ -6,8 +6,13 @@ card and report. With --control, its clock is always correct.
 """
 
 import datetime
+import time
 
-from fault_tests.harness.disks_support import *
+from fault_tests.harness.aging import put_rows, write_until_snapshot
+from fault_tests.harness.deployment import disconnect_device, start_proxied_device, start_proxied_hubs
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.scenario import run_scenario
+from fault_tests.harness.waiting import wait_until
 
 YEAR_SECONDS = 365 * 86400
 RECEIPT = {"type": "stock.receive", "site": "north", "item": "rice", "quantity": 5}
@@ -23,9 +28,9 @@ def add_index_run(hub, device):
         int(path.stem.split("-")[1]) for path in device.data_directory.glob("site-index/*/posting-index/*.v1")
     )
     remaining_count = get_end() + 8192 - hub.get_status()["confirmed_length"]
-    hub.put_rows("filler", remaining_count - 100)
-    write_confirmed(device, {"type": "kv.put", "key": "note", "value": 1})
-    length = hub.put_rows("filler", 200)["position"] + 1
+    put_rows(hub, "filler", remaining_count - 100)
+    device.confirm_operations({"type": "kv.put", "key": "note", "value": 1})
+    length = put_rows(hub, "filler", 200)["position"] + 1
     wait_until(lambda: get_end() >= length - 200, "the next run of the site index")
     time.sleep(3)
 
@@ -44,10 +49,10 @@ def read_offline(device):
 
 
 def check_index(root):
-    (hub,) = start_hubs(root)
-    write_confirmed(hub, RECEIPT, RECEIPT, RECEIPT)
+    (hub,) = start_proxied_hubs(root)
+    hub.confirm_operations(RECEIPT, RECEIPT, RECEIPT)
     write_until_snapshot(hub, interval_count=1, row_count=100, value_bytes=100)
-    device = start_device(root, "tablet", [hub], site="north")
+    device = start_proxied_device(root, "tablet", [hub], site="north")
     wait_until(lambda: list(device.data_directory.glob("site-index/*/posting-index/*.v1")), "the site index")
     expected = (["stock.receive"] * 3, 15)
     if (answers := read_offline(device)) != expected or "fast-forwarded" not in device.log_path.read_text():

@@ -4,9 +4,18 @@ The argument orders the steps after the lost issue: c (a count), r (the raise), 
 and p (a period). With --control, no period passes.
 """
 
+import shutil
+import signal
 import sys
 
-from fault_tests.harness.upgrades_support import *
+from fault_tests.harness.aging import advance_short_periods
+from fault_tests.harness.clocks import advance_clocks
+from fault_tests.harness.fleet import run_fleet_scenario
+from fault_tests.harness.operations import build_stock
+from fault_tests.harness.options import IS_CONTROL, OLD_BINARIES
+from fault_tests.harness.scenario import check_condition
+from fault_tests.harness.upgrades import upgrade_node
+from fault_tests.harness.waiting import PLANNING_SECONDS, wait_until
 
 
 def run_test(fleet):
@@ -17,7 +26,7 @@ def run_test(fleet):
     fleet.connect(tablet, idle_seconds=0)
     fleet.disconnect(tablet)
     request = "POST", "/v1/operations", build_stock("issue", "north", "rice", 5), {"Idempotency-Key": "issue-1"}
-    tablet.send_request(*request)
+    tablet.call_api(*request)
     tablet.stop_process(signal.SIGKILL)
     shutil.rmtree(tablet.directory / "data")
     nodes, seconds = [hub], 0
@@ -30,7 +39,7 @@ def run_test(fleet):
             wait_until(lambda: hub.run_command("rules", "upgrade", check=False).returncode == 0, "the raise")
             wait_until(lambda: hub.get_json("/v1/status")["rules_version"] == 6, "rules_version 6")
         elif step == "p":
-            advance_periods(hub, 1)
+            advance_short_periods(hub, 1)
         else:
             tablet.start_process()
             if seconds:
@@ -39,10 +48,10 @@ def run_test(fleet):
             nodes.append(tablet)
     fleet.connect(tablet, idle_seconds=0)
     advance_clocks(nodes, 3600)
-    print(tablet.send_request(*request))
+    print(tablet.call_api(*request))
     fleet.connect(tablet, idle_seconds=PLANNING_SECONDS)
     row = hub.get_stock_row("north", "rice")
-    fleet.check_condition(row["quantity"] == 95 or row.get("needs_recount"), f"the shelf has 95, and the row is {row}")
+    check_condition(row["quantity"] == 95 or row.get("needs_recount"), f"the shelf has 95, and the row is {row}")
 
 
-run_scenario(run_test, OLD_BINARY)
+run_fleet_scenario(run_test, OLD_BINARIES["0.3.0"])

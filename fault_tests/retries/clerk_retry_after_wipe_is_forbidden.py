@@ -3,7 +3,12 @@
 --control: the clerk works on a node that has only the `writer` role.
 """
 
-from fault_tests.harness.clients_support import *
+from fault_tests.harness.access import sign_in_clerk
+from fault_tests.harness.fleet import run_fleet_scenario
+from fault_tests.harness.operations import build_stock
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.retries import is_definite_refusal, send_lines, wipe_device
+from fault_tests.harness.scenario import check_condition
 
 
 def run_test(fleet):
@@ -18,7 +23,7 @@ def run_test(fleet):
     fleet.connect(laptop, idle_seconds=0)
     wipe_device(fleet, laptop)
     response = send_lines(laptop, operations, "delivery-1", token=laptop.open_session("amina", "1234"))
-    fleet.check_condition(not is_definite_refusal(response), f"the retry of {receipts[0]['id']} gets {response}")
+    check_condition(not is_definite_refusal(response), f"the retry of {receipts[0]['id']} gets {response}")
 
 
-run_scenario(run_test)
+run_fleet_scenario(run_test)

@@ -5,9 +5,16 @@ chance to one write in 2^32 / 256. The control changes one character of the seco
 With `--wipe`, 2,000 other keyed writes and a wipe of the node lie between the two.
 """
 
+import json
+import shutil
 import struct
+import sys
 
-from fault_tests.harness.connectors_support import *
+from fault_tests.harness.api import wait_for_convergence
+from fault_tests.harness.deployment import add_device, start_hub
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.scenario import run_scenario
+from fault_tests.harness.stock import get_stock
 
 LANE_COUNT = 1 << 18
 INITIAL_VALUES = [0x6A09E667, 0xBB67AE85, 0x3C6EF372, 0xA54FF53A, 0x510E527F, 0x9B05688C, 0x1F83D9AB, 0x5BE0CD19]
@@ -69,7 +76,7 @@ def compute_tags(public_key, site, item, keys):
     ]
 
 
-def run_test(root, is_control):
+def run_test(root):
     hub = start_hub(root)
     tablet = add_device(root, hub, "tablet")
     rows = [("north", "rice"), ("south", "insulin")]
@@ -82,7 +89,7 @@ def run_test(root, is_control):
     ]
     tag = min(first_tags.keys() & second_tags.keys())
     violations = []
-    for (site, item), key in zip(rows, [first_tags[tag], second_tags[tag] + ("x" if is_control else "")]):
+    for (site, item), key in zip(rows, [first_tags[tag], second_tags[tag] + ("x" if IS_CONTROL else "")]):
         if site == "south" and "--wipe" in sys.argv:
             for index in range(2_000):
                 tablet.send_request(

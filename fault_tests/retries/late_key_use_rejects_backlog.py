@@ -5,15 +5,11 @@ offline, and saves new writes under new issued keys, as the console and `kumo wr
 the restart follows the first write.
 """
 
-from fault_tests.harness.aged_support import (
-    IS_CONTROL,
-    get_stock_row,
-    pass_periods,
-    poll_until,
-    restart_node,
-    run_scenario,
-    wait_until_confirmed,
-)
+from fault_tests.harness.aging import pass_periods
+from fault_tests.harness.deployment import restart_node
+from fault_tests.harness.mesh import run_mesh_scenario
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.waiting import poll_until
 
 
 def issue_key(node, operation):
@@ -53,15 +49,15 @@ def check_backlog(cluster):
     pass_periods(hub, 2)
     cluster.network.heal_partitions()
 
-    receipts = [wait_until_confirmed(hub, entry_id) for entry_id in ids]
+    receipts = [hub.wait_until_confirmed(entry_id) for entry_id in ids]
     violations = [
         f"the only attempt of {operation['type']} is {receipt['outcome']} as {receipt['reason']}"
         for operation, receipt in zip(operations, receipts)
         if receipt["outcome"] != "applied"
     ]
-    if not poll_until(lambda: not get_stock_row(hub, "north", "rice").get("needs_recount"), 20):
-        violations.append(f"the row stays flagged: {get_stock_row(hub, 'north', 'rice')}")
+    if not poll_until(lambda: not hub.get_stock_row("north", "rice").get("needs_recount"), 20):
+        violations.append(f"the row stays flagged: {hub.get_stock_row('north', 'rice')}")
     return violations
 
 
-run_scenario(check_backlog)
+run_mesh_scenario(check_backlog)

@@ -3,10 +3,35 @@
 A gateway loses the responses to the first attempt. The control saves the same operations with `kumo write`.
 """
 
-from fault_tests.harness.connectors_support import *
+import json
+import socket
+import time
+
+from fault_tests.harness.deployment import start_hub
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.proxy import Proxy
+from fault_tests.harness.scenario import run_scenario
+from fault_tests.harness.stock import get_stock
 
 
-def run_test(root, is_control):
+class ResponseDroppingProxy(Proxy):
+    """A gateway to the API that forwards each `POST /v1/operations`, and loses its response while `is_dropping`."""
+
+    def __init__(self, target_port):
+        self.is_dropping = False
+        super().__init__(target_port)
+
+    def send_chunk(self, chunk, source, destination):
+        is_lost = self.is_dropping and chunk.startswith(b"POST /v1/operations")
+        if is_lost:
+            source.shutdown(socket.SHUT_WR)
+        destination.sendall(chunk)
+        if is_lost:
+            time.sleep(1)
+            raise ConnectionAbortedError
+
+
+def run_test(root):
     hub = start_hub(root)
     gateway = ResponseDroppingProxy(hub.api_port)
     hub.write_operations(
@@ -22,7 +47,7 @@ def run_test(root, is_control):
         ["waybill", "receive", shipment, "--arrived", "rice=10", "--partial"],
         ["amend", issue_id, "--quantity", "3"],
     ]
-    if is_control:
+    if IS_CONTROL:
         received_lines = [
             {"item": "rice", "expected": 10, "quantity": 10},
             {"item": "oil", "expected": 5, "quantity": 5},

@@ -3,9 +3,14 @@
 The options, the form of the code, and the writes between the attempts are random. With --control, no write lies between them.
 """
 
+import os
 import random
 
-from fault_tests.harness.clerks_support import *
+from fault_tests.harness.clock_fleet import run_clock_scenario
+from fault_tests.harness.operations import build_stock
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.scenario import check_condition
+from fault_tests.harness.shipments import send_waybill
 
 ITEMS = "rice", "oil", "beans"
 
@@ -32,7 +37,7 @@ def run_test(fleet):
         quantities = {item: 40 for item in ITEMS[: generator.randint(1, 3)]}
         dispatch, codes = send_waybill(hub, quantities, completed=True)
         node = generator.choice([hub, hub, tablet])
-        shipment = hub.send_request("POST", "/v1/drafts/receipt", codes.encode())["operation"]["shipment"]
+        shipment = hub.call_api("POST", "/v1/drafts/receipt", codes.encode())["operation"]["shipment"]
         code = generator.choice([codes, shipment]) if node is hub else codes
         steps = []
 
@@ -53,10 +58,10 @@ def run_test(fleet):
         steps.append(("FIRST", options))
         run_step(None if IS_CONTROL else generator.choice(["receive", "amend", None, None]))
         retry = node.run_command(*arguments, check=False)
-        fleet.check_condition(
+        check_condition(
             first.stdout.split()[0] in retry.stdout,
             f"case {index} on {node.name}, scan {code == codes}, {len(quantities)} lines: {steps}: {retry.stderr[-130:]!r}",
         )
 
 
-run_scenario(run_test)
+run_clock_scenario(run_test)

@@ -3,7 +3,10 @@
 `kumo waybill receive CODE` runs twice with one key. With --control, it receives a part, so the shipment stays open.
 """
 
-from fault_tests.harness.trips_support import *
+from fault_tests.harness.fleet import run_fleet_scenario
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.scenario import check_condition
+from fault_tests.harness.shipments import start_shipment
 
 
 def run_test(fleet):
@@ -12,7 +15,7 @@ def run_test(fleet):
     arguments = ["waybill", "receive", shipment, *options, "--idempotency-key", "receipt-1"]
     entry_id = fleet.hub.run_command(*arguments).stdout.split()[0]
     retry = fleet.hub.run_command(*arguments, check=False)
-    fleet.check_condition(entry_id in retry.stdout, f"expected {entry_id}, got {retry.stdout!r} and {retry.stderr!r}")
+    check_condition(entry_id in retry.stdout, f"expected {entry_id}, got {retry.stdout!r} and {retry.stderr!r}")
 
 
-run_scenario(run_test)
+run_fleet_scenario(run_test)

@@ -7,9 +7,15 @@ again, and a count then finds the true 90. The client retries both requests. Wit
 --slow-clock: the tablet loses two issues, and returns after the count with a clock that is reset by 400 days.
 """
 
+import shutil
+import signal
 import sys
 
-from fault_tests.harness.trucks_support import *
+from fault_tests.harness.clock_fleet import run_clock_scenario
+from fault_tests.harness.clocks import DAY_SECONDS, HOUR_SECONDS
+from fault_tests.harness.operations import build_stock
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.waiting import RECONCILE_SECONDS, wait_until
 
 HAS_RECOUNT, HAS_SLOW_CLOCK = "--recount" in sys.argv, "--slow-clock" in sys.argv
 
@@ -24,26 +30,26 @@ def run_test(fleet):
     for index, change in enumerate(changes):
         operation = build_stock("issue" if change < 0 else "receive", "north", "rice", abs(change))
         requests.append(("POST", "/v1/operations", operation, {"Idempotency-Key": f"request-{index}"}))
-        tablet.send_request(*requests[-1])
+        tablet.call_api(*requests[-1])
     tablet.stop_process(signal.SIGKILL)
     if not IS_CONTROL:
         shutil.rmtree(tablet.directory / "data")
-    fleet.advance_time(HOUR)
+    fleet.advance_time(HOUR_SECONDS)
     if HAS_RECOUNT or HAS_SLOW_CLOCK:
         hub.write_count("north", "rice", shelf_quantity)
-        fleet.advance_time(HOUR)
-    tablet.restart_process(-400 * DAY if HAS_SLOW_CLOCK else 0, is_reboot=True)
+        fleet.advance_time(HOUR_SECONDS)
+    tablet.restart_process(-400 * DAY_SECONDS if HAS_SLOW_CLOCK else 0, is_reboot=True)
     fleet.connect(tablet, idle_seconds=RECONCILE_SECONDS)
     wait_until(lambda: tablet.get_json("/v1/status")["state"] == "ready", "the state `ready`", 90)
-    fleet.advance_time(HOUR)
+    fleet.advance_time(HOUR_SECONDS)
     if not HAS_SLOW_CLOCK:
         hub.write_count("north", "rice", shelf_quantity)
         fleet.connect(tablet)
-        fleet.advance_time(HOUR)
+        fleet.advance_time(HOUR_SECONDS)
     for request in requests:
-        print(tablet.send_request(*request))
+        print(tablet.call_api(*request))
     fleet.connect(tablet, idle_seconds=RECONCILE_SECONDS)
-    fleet.check_stock_row("north", "rice", shelf_quantity)
+    fleet.check_stock("north", "rice", shelf_quantity)
 
 
-run_scenario(run_test, hub_count=3 if HAS_SLOW_CLOCK else 1)
+run_clock_scenario(run_test, hub_count=3 if HAS_SLOW_CLOCK else 1)

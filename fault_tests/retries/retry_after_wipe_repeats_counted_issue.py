@@ -8,7 +8,15 @@ that are left. The client then retries both requests. With --control, the tablet
 --crash: the tablet keeps its disk, but is killed after it has issued the keys and before the requests arrive.
 """
 
-from fault_tests.harness.trucks_support import *
+import shutil
+import signal
+import sys
+
+from fault_tests.harness.clock_fleet import run_clock_scenario
+from fault_tests.harness.clocks import HOUR_SECONDS
+from fault_tests.harness.operations import build_stock
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.waiting import RECONCILE_SECONDS, wait_until
 
 HAS_CLIENT_KEYS, IS_RESTORE, IS_CRASH = (flag in sys.argv for flag in ("--client-keys", "--restore", "--crash"))
 
@@ -32,26 +40,26 @@ def run_test(fleet):
     for quantity in (10, 20):
         operation, key = build_stock("issue", "north", "rice", quantity), f"issue-{quantity}"
         if not HAS_CLIENT_KEYS:
-            key = tablet.send_request("POST", "/v1/idempotency-keys", operation)["key"]
+            key = tablet.call_api("POST", "/v1/idempotency-keys", operation)["key"]
         requests.append(("POST", "/v1/operations", operation, {"Idempotency-Key": key}))
         if IS_CONTROL or not IS_CRASH:
-            tablet.send_request(*requests[-1])
+            tablet.call_api(*requests[-1])
     tablet.stop_process(signal.SIGKILL)
     if not (IS_CONTROL or IS_CRASH):
         shutil.rmtree(data_directory)
         if IS_RESTORE:
             shutil.copytree(backup_directory, data_directory)
-    fleet.advance_time(2 * HOUR)
+    fleet.advance_time(2 * HOUR_SECONDS)
     hub.write_count("north", "rice", 70)
-    fleet.advance_time(2 * HOUR)
+    fleet.advance_time(2 * HOUR_SECONDS)
     tablet.start_process()
     if not IS_RESTORE:
         fleet.connect(tablet)
     wait_until_ready(tablet)
     for request in requests:
-        print(tablet.send_request(*request))
+        print(tablet.call_api(*request))
     fleet.connect(tablet, idle_seconds=RECONCILE_SECONDS)
-    fleet.check_stock_row("north", "rice", 70)
+    fleet.check_stock("north", "rice", 70)
 
 
-run_scenario(run_test)
+run_clock_scenario(run_test)

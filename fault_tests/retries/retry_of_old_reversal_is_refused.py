@@ -4,7 +4,17 @@ Under rules 5, a tablet reverses an issue with a client's key. After the raise, 
 wiped, and retries that reversal. With --control, the raise precedes the reversal.
 """
 
-from fault_tests.harness.upgrades_support import *
+import os
+import shutil
+import time
+
+from fault_tests.harness.aging import advance_short_periods
+from fault_tests.harness.fleet import run_fleet_scenario
+from fault_tests.harness.operations import build_stock
+from fault_tests.harness.options import IS_CONTROL, OLD_BINARIES
+from fault_tests.harness.scenario import check_condition
+from fault_tests.harness.upgrades import upgrade_node
+from fault_tests.harness.waiting import PLANNING_SECONDS, RequestError, poll_until, wait_until
 
 
 def raise_rules(fleet, tablet):
@@ -15,20 +25,18 @@ def raise_rules(fleet, tablet):
 
 
 def run_test(fleet):
-    hub, tablet = fleet.hub, add_old_device(fleet, "tablet")
+    hub, tablet = fleet.hub, fleet.add_device("tablet", binary=OLD_BINARIES["0.3.0"])
     if IS_CONTROL:
         raise_rules(fleet, tablet)
     tablet.write_confirmed(build_stock("receive", "north", "rice", 100))
     reversal = {"type": "entry.reverse", "id": tablet.write_confirmed(build_stock("issue", "north", "rice", 20))["id"]}
     request = "POST", "/v1/operations?wait=confirmed", reversal, {"Idempotency-Key": "reversal"}
-    tablet.send_request(*request)
+    tablet.call_api(*request)
     if not IS_CONTROL:
         raise_rules(fleet, tablet)
     for index in range(300):
-        tablet.send_request(
-            "POST", "/v1/operations", {"type": "kv.delete", "key": "k"}, {"Idempotency-Key": str(index)}
-        )
-    advance_periods(hub, 2)
+        tablet.call_api("POST", "/v1/operations", {"type": "kv.delete", "key": "k"}, {"Idempotency-Key": str(index)})
+    advance_short_periods(hub, 2)
     fleet.connect(tablet, idle_seconds=0)
     tablet.stop_process()
     shutil.rmtree(tablet.directory / "data")
@@ -38,16 +46,16 @@ def run_test(fleet):
     def send_retry():
         """Returns None while the tablet, which a new key makes reload its keys, answers `possibly_saved`."""
         headers = {"Idempotency-Key": os.urandom(8).hex()}
-        tablet.send_request("POST", "/v1/operations?wait=confirmed", {"type": "kv.delete", "key": "k"}, headers)
+        tablet.call_api("POST", "/v1/operations?wait=confirmed", {"type": "kv.delete", "key": "k"}, headers)
         time.sleep(1)
         try:
-            return tablet.send_request(*request)
+            return tablet.call_api(*request)
         except RequestError as error:
             return None if error.code != "retry_undecidable" and "possibly_saved" in str(error) else error
 
     result = poll_until(send_retry, 40)
     is_denied = isinstance(result, RequestError) and result.code != "retry_undecidable"
-    fleet.check_condition(not is_denied, f"the retry of a saved write got {result}")
+    check_condition(not is_denied, f"the retry of a saved write got {result}")
 
 
-run_scenario(run_test, OLD_BINARY)
+run_fleet_scenario(run_test, OLD_BINARIES["0.3.0"])

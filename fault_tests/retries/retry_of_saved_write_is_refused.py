@@ -7,30 +7,34 @@ Promises H4, H7 and G17: without `possibly_saved`, a refused write is not saved.
 import shutil
 import sys
 
+from fault_tests.harness.cluster import Cluster
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.scenario import run_scenario
+from fault_tests.harness.waiting import wait_until
+
 sys.dont_write_bytecode = True
-from fault_tests.harness.history_support import Cluster, run_scenario, wait_until
 
 
-def check_retry(root, is_control):
-    with Cluster(root, 1) as cluster:
+def check_retry(root):
+    with Cluster(root, 1, 1, 1) as cluster:
         hub, [device] = cluster.hub, cluster.devices
         hub.write_operation({"type": "item.set", "item": "insulin", "protected": True})
         hub.write_operation({"type": "stock.receive", "site": "north", "item": "insulin", "quantity": 100})
-        wait_until(lambda: device.get_json("/v1/reservations?view=confirmed").get("items"), "the device's share")
+        wait_until(lambda: device.get_body("/v1/reservations?view=confirmed").get("items"), "the device's share")
         cluster.run_command("stop", device)
         shutil.copytree(device.directory / "data", root / "backup")
         cluster.run_command("start", device)
         issue = {"type": "stock.issue", "site": "north", "item": "insulin", "quantity": 10}
-        wait_until(lambda: device.get_json("/v1/status").get("quorum"), "a quorum")
-        device.write_operation(issue, "?wait=confirmed", "issue-1")  # The client is assumed to miss this response.
+        wait_until(lambda: device.get_body("/v1/status").get("quorum"), "a quorum")
+        device.write_operation(issue, key="issue-1", wait="confirmed")  # The client is assumed to miss this response.
         cluster.run_command("stop", device)
         cluster.run_command("partition", device)
-        if not is_control:
+        if not IS_CONTROL:
             shutil.rmtree(device.directory / "data")
             shutil.copytree(root / "backup", device.directory / "data")
         cluster.run_command("start", device)
         status, body = wait_until(
-            lambda: (response := device.try_operation(issue, key="issue-1"))[0] != 503 and response,
+            lambda: (response := device.send_operation(issue, key="issue-1"))[0] != 503 and response,
             "an answer to the retry",
         )
         print("retry:", status, body)
@@ -39,7 +43,7 @@ def check_retry(root, is_control):
         )
         if is_denied:
             print(
-                "with the advised override:", device.try_operation(issue | {"override_escrow": True}, key="issue-2")[0]
+                "with the advised override:", device.send_operation(issue | {"override_escrow": True}, key="issue-2")[0]
             )
         cluster.run_command("heal")
         cluster.wait_for_convergence()

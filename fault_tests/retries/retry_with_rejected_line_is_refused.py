@@ -3,7 +3,11 @@
 The merge has rejected one line, a reversal, because another node reversed the same entry. --control omits that node's reversal.
 """
 
-from fault_tests.harness.clients_support import *
+from fault_tests.harness.fleet import run_fleet_scenario
+from fault_tests.harness.operations import build_stock
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.retries import is_definite_refusal, send_lines, wipe_device
+from fault_tests.harness.scenario import check_condition
 
 
 def run_test(fleet):
@@ -20,10 +24,10 @@ def run_test(fleet):
     wipe_device(fleet, tablet)
     response = send_lines(tablet, operations, key)
     quantity = hub.get_stock_row("north", "rice", view="confirmed")["quantity"]
-    fleet.check_condition(
+    check_condition(
         not is_definite_refusal(response),
         f"the retry of {receipts[0]['id']}, which has added {quantity} rice, gets {response}",
     )
 
 
-run_scenario(run_test)
+run_fleet_scenario(run_test)

@@ -3,7 +3,11 @@
 The first body is saved with `precheck=false`, and its first line is rejected. --control puts that line last.
 """
 
-from fault_tests.harness.clients_support import *
+from fault_tests.harness.fleet import run_fleet_scenario
+from fault_tests.harness.operations import build_stock
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.retries import send_lines, wipe_device
+from fault_tests.harness.scenario import check_condition
 
 
 def build_body(quantity):
@@ -20,7 +24,7 @@ def run_test(fleet):
     print(f"the edited body gets {send_lines(tablet, build_body(45), key + ';supersede', path)}")
     fleet.connect(tablet, idle_seconds=0)
     row = hub.get_stock_row("north", "rice")
-    fleet.check_condition(row["quantity"] == 40 or row.get("needs_recount"), f"row={row}; expected the quantity 40")
+    check_condition(row["quantity"] == 40 or row.get("needs_recount"), f"row={row}; expected the quantity 40")
 
 
-run_scenario(run_test)
+run_fleet_scenario(run_test)

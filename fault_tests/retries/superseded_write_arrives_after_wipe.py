@@ -3,7 +3,11 @@
 The first attempt is in a courier's bundle when the tablet is wiped. --control imports that bundle before the wipe.
 """
 
-from fault_tests.harness.clients_support import *
+from fault_tests.harness.fleet import run_fleet_scenario
+from fault_tests.harness.operations import build_stock
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.retries import send_lines, wipe_device
+from fault_tests.harness.scenario import check_condition
 
 
 def run_test(fleet):
@@ -12,19 +16,19 @@ def run_test(fleet):
     first_body, edited_body = ([build_stock("receive", "north", "rice", quantity)] for quantity in (40, 45))
     key = send_lines(tablet, first_body, path="/v1/idempotency-keys")["key"]
     receipt = send_lines(tablet, first_body, key)["items"][0]
-    bundle = tablet.send_request("GET", "/v1/bundle")
+    bundle = tablet.call_api("GET", "/v1/bundle")
     if IS_CONTROL:
-        hub.send_request("POST", "/v1/bundle", bundle)
+        hub.call_api("POST", "/v1/bundle", bundle)
     wipe_device(fleet, tablet)
     print(f"the edited body gets {send_lines(tablet, edited_body, key + ';supersede')}")
-    hub.send_request("POST", "/v1/bundle", bundle)
+    hub.call_api("POST", "/v1/bundle", bundle)
     hub.get_json(f"/v1/operations/{receipt['id']}", wait="confirmed")
     fleet.connect(tablet)
-    row, conflicts = hub.get_stock_row("north", "rice"), hub.list_items("conflicts")
-    fleet.check_condition(
+    row, conflicts = hub.get_stock_row("north", "rice"), hub.list_items("/v1/conflicts")
+    check_condition(
         row["quantity"] in (40, 45) or row.get("needs_recount"),
         f"row={row}, conflict_count={len(conflicts)}; expected the quantity 40 or 45",
     )
 
 
-run_scenario(run_test)
+run_fleet_scenario(run_test)

@@ -3,10 +3,16 @@
 The first body is confirmed, and the tablet has caught up with it again. The control only restarts the tablet.
 """
 
-from fault_tests.harness.connectors_support import *
+import shutil
+
+from fault_tests.harness.api import wait_for_convergence
+from fault_tests.harness.deployment import add_device, start_hub
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.scenario import run_scenario
+from fault_tests.harness.stock import get_stock
 
 
-def run_test(root, is_control):
+def run_test(root):
     hub = start_hub(root)
     tablet = add_device(root, hub, "tablet")
     operation = {"type": "stock.receive", "site": "north", "item": "rice", "quantity": 40}
@@ -17,11 +23,11 @@ def run_test(root, is_control):
     ):
         raise RuntimeError("the first body is not confirmed")
     tablet.stop_process()
-    if not is_control:
+    if not IS_CONTROL:
         shutil.rmtree(tablet.directory / "data")
     tablet.start_process().wait_until_ready()
     wait_for_convergence([hub, tablet])
-    status, response, _ = tablet.send_request(
+    status, response = tablet.send_request(
         "POST", "/v1/operations?wait=confirmed", {**operation, "quantity": 45}, {"Idempotency-Key": f"{key};supersede"}
     )
     print(f"the edited body gets {status}: {response}")

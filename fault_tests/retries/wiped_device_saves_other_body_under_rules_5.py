@@ -4,17 +4,22 @@ A tablet saves a receipt of 40 under rules 5, and is wiped. It then gets a recei
 --control, the database has rules 6.
 """
 
-from fault_tests.harness.clients_support import *
+from fault_tests.harness.fleet import run_fleet_scenario
+from fault_tests.harness.operations import build_stock
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.retries import send_lines, wipe_device
+from fault_tests.harness.scenario import check_condition
+from fault_tests.harness.waiting import wait_until
 
 
 def run_test(fleet):
     fleet.hub.stop_process()
     fleet.hub = hub = fleet.create_node("founder")
-    hub.initialize("--name", "founder", "--rules-version", "6" if IS_CONTROL else "5")
+    hub.initialize(None, "--rules-version", "6" if IS_CONTROL else "5")
     if not IS_CONTROL:
         # A member that has never reported its release postpones the automatic raise.
         absent_device = fleet.create_node("absent")
-        absent_device.initialize("--database", hub.database_id)
+        absent_device.initialize(hub)
     hub.start_process()
     wait_until(lambda: hub.get_json("/v1/status")["quorum"], "a quorum on the hub")
     if not IS_CONTROL:
@@ -25,7 +30,7 @@ def run_test(fleet):
     wipe_device(fleet, tablet)
     response = send_lines(tablet, [build_stock("receive", "north", "rice", 45)], "key-1")
     rules_version = hub.get_json("/v1/status")["rules_version"]
-    fleet.check_condition("error" in response, f"expected an error under rules {rules_version}, got {response}")
+    check_condition("error" in response, f"expected an error under rules {rules_version}, got {response}")
 
 
-run_scenario(run_test)
+run_fleet_scenario(run_test)

@@ -4,7 +4,10 @@ The hub books a loss of 10. An offline tablet books a loss of 5, acknowledges it
 the 5 were found. The row had an acknowledged loss before. With --control, the tablet has seen the loss of 10.
 """
 
-from fault_tests.harness.trucks_support import *
+from fault_tests.harness.clock_fleet import run_clock_scenario
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.scenario import check_condition
+from fault_tests.harness.shipments import acknowledge_loss, dispatch_rice, receive_rice, sum_losses
 
 
 def run_test(fleet):
@@ -22,8 +25,8 @@ def run_test(fleet):
     fleet.connect(tablet, idle_seconds=0)
     tablet.write_confirmed({"type": "entry.amend", "id": receipt["id"], "item": "rice", "quantity": 50})
     fleet.connect(tablet, idle_seconds=0)
-    print("conflicts:", hub.list_items("conflicts"))
-    fleet.check_condition(sum_losses(hub) == 10, f"nobody acknowledged the loss of 10: {hub.list_items('losses')}")
+    print("conflicts:", hub.list_items("/v1/conflicts"))
+    check_condition(sum_losses(hub) == 10, f"nobody acknowledged the loss of 10: {hub.list_items('/v1/losses')}")
 
 
-run_scenario(run_test)
+run_clock_scenario(run_test)

@@ -4,7 +4,10 @@ Two offline tablets each receive a short shipment of rice, and acknowledge their
 tablet synchronizes before it receives its shipment.
 """
 
-from fault_tests.harness.trucks_support import *
+from fault_tests.harness.clock_fleet import run_clock_scenario
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.scenario import check_condition
+from fault_tests.harness.shipments import acknowledge_loss, dispatch_rice, receive_rice, sum_losses
 
 
 def run_test(fleet):
@@ -20,10 +23,10 @@ def run_test(fleet):
     receipt = acknowledge_loss(second, 5)
     fleet.connect(first, second, idle_seconds=0)
     receipt = hub.get_receipt(receipt)
-    fleet.check_condition(receipt["outcome"] == "applied", f"the acknowledgment of the open loss of 5 is {receipt}")
-    for conflict in hub.list_items("conflicts"):
+    check_condition(receipt["outcome"] == "applied", f"the acknowledgment of the open loss of 5 is {receipt}")
+    for conflict in hub.list_items("/v1/conflicts"):
         hub.write_confirmed({"type": "conflict.correct", "id": conflict["id"]})
-    fleet.check_condition(sum_losses(hub) == 0, f"after the corrections, the losses are {hub.list_items('losses')}")
+    check_condition(sum_losses(hub) == 0, f"after the corrections, the losses are {hub.list_items('/v1/losses')}")
 
 
-run_scenario(run_test)
+run_clock_scenario(run_test)

@@ -4,7 +4,9 @@ Two trips with one name are received whole. The first receipt is amended from 10
 55. With --control, the second trip has another name.
 """
 
-from fault_tests.harness.trips_support import *
+from fault_tests.harness.fleet import run_fleet_scenario
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.shipments import amend_entry, check_figures, dispatch_stock, receive_rice, start_shipment
 
 
 def run_test(fleet):
@@ -18,4 +20,4 @@ def run_test(fleet):
     check_figures(fleet, stock=145, losses=10)
 
 
-run_scenario(run_test)
+run_fleet_scenario(run_test)

@@ -4,11 +4,14 @@ A tablet without the dispatch scans a waybill of 100, and saves a part of 15 as 
 20 become a loss. With --control, the tablet has the dispatch.
 """
 
-from fault_tests.harness.clerks_support import *
+from fault_tests.harness.clock_fleet import run_clock_scenario
+from fault_tests.harness.operations import build_stock
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.shipments import amend_entry, check_figures, receive_waybill, send_waybill
 
 
 def run_test(fleet):
-    hub, tablet = fleet.hub, add_offline_device(fleet, "tablet")
+    hub, tablet = fleet.hub, fleet.add_device("tablet", stays_connected=False)
     hub.write_operation(build_stock("receive", "depot", "rice", 1000))
     _, codes = send_waybill(hub, {"rice": 100})
     if IS_CONTROL:
@@ -18,4 +21,4 @@ def run_test(fleet):
     check_figures(fleet, 15, transit=85)
 
 
-run_scenario(run_test)
+run_clock_scenario(run_test)

@@ -5,7 +5,11 @@ A dispatch of 100 is typed as 90. The camp takes 30, and **Return** brings back 
 the draft is refused.
 """
 
-from fault_tests.harness.clerks_support import *
+from fault_tests.harness.clock_fleet import run_clock_scenario
+from fault_tests.harness.operations import build_stock
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.shipments import amend_entry, receive_waybill, return_shipment, send_waybill
+from fault_tests.harness.waiting import RECONCILE_SECONDS, RequestError
 
 
 def run_test(fleet):
@@ -20,7 +24,7 @@ def run_test(fleet):
     except RequestError as error:
         print(f"the amendment is refused: {error}")
     fleet.connect(idle_seconds=RECONCILE_SECONDS)
-    check_shelf(fleet, "depot", "rice", 1000 if IS_CONTROL else 970)
+    fleet.check_stock("depot", "rice", 1000 if IS_CONTROL else 970, accepts_early_receipt=True)
 
 
-run_scenario(run_test)
+run_clock_scenario(run_test)

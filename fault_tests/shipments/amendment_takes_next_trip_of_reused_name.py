@@ -3,18 +3,23 @@
 Trip 1 is dispatched as 40 instead of 4, and 4 arrive. Trip 2 has 10 in transit. The control names it differently.
 """
 
-from fault_tests.harness.connectors_support import *
+import json
+
+from fault_tests.harness.deployment import start_hub
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.scenario import run_scenario
+from fault_tests.harness.stock import get_stock
 
 
-def run_test(root, is_control):
+def run_test(root):
     hub = start_hub(root)
     hub.write_operation({"type": "stock.receive", "site": "depot", "item": "rice", "quantity": 100})
     offer = {"type": "handoff.offer", "handoff": "daily-truck", "from": "depot", "to": "north", "item": "rice"}
     offer_id = hub.write_operation({**offer, "quantity": 40})["id"]
     hub.write_operation({"type": "handoff.accept", "handoff": "daily-truck", "quantity": 4})
-    hub.write_operation({**offer, "quantity": 10, **({"handoff": "second-truck"} if is_control else {})})
+    hub.write_operation({**offer, "quantity": 10, **({"handoff": "second-truck"} if IS_CONTROL else {})})
     result = hub.run_command("amend", offer_id, "--quantity", "4", "--wait", check=False)
-    if result.returncode == 1 and not is_control:
+    if result.returncode == 1 and not IS_CONTROL:
         print(f"the amendment is refused: {result.stderr}")
         return []
     transit, losses = [[row["quantity"] for row in hub.list_items(path)] for path in ("/v1/handoffs", "/v1/losses")]

@@ -3,9 +3,14 @@
 Usage: python3 -m fault_tests.shipments.check_many_losses SEED OPEN_COUNT. It compares the loss row with a model after each random step.
 """
 
+import random
 import sys
 
-from fault_tests.harness.upgrades_support import *
+from fault_tests.harness.aging import advance_short_periods
+from fault_tests.harness.fleet import run_fleet_scenario
+from fault_tests.harness.operations import build_stock
+from fault_tests.harness.scenario import check_condition
+from fault_tests.harness.shipments import ACKNOWLEDGMENT
 
 RANDOM, OPEN_COUNT = random.Random(int(sys.argv[1])), int(sys.argv[2])
 
@@ -16,11 +21,13 @@ def run_test(fleet):
     hub.write_confirmed(build_stock("receive", "depot", "rice", 10**8))
 
     def add_loss():
-        route = {"shipment": hub.send_request("POST", "/v1/shipment-codes")["shipment"], "from": "depot", "to": "north"}
+        route = {"shipment": hub.call_api("POST", "/v1/shipment-codes")["shipment"], "from": "depot", "to": "north"}
         quantity = quantities.pop()
         line = {"item": "rice", "expected": 5000, "quantity": 5000 - quantity}
         dispatch = {"type": "shipment.dispatch", **route, "lines": [{"item": "rice", "quantity": 5000}]}
-        receipts = hub.write_lines([dispatch, {"type": "shipment.receive", **route, "site": "north", "lines": [line]}])
+        receipts = hub.write_operations(
+            [dispatch, {"type": "shipment.receive", **route, "site": "north", "lines": [line]}]
+        )
         open_losses[receipts[1]["id"]] = quantity
 
     for _ in range(OPEN_COUNT):
@@ -44,11 +51,11 @@ def run_test(fleet):
             if hub.try_operation({"type": "entry.reverse", "id": acknowledgments[entry_id][0]}):
                 open_losses[entry_id] = acknowledgments.pop(entry_id)[1]
         elif kind == 8 and RANDOM.random() < 0.5:
-            advance_periods(hub, RANDOM.choice([1, 2]))
+            advance_short_periods(hub, RANDOM.choice([1, 2]))
         steps.append((kind, entry_id))
-        if (loss := sum(row["quantity"] for row in hub.list_items("losses"))) != sum(open_losses.values()):
+        if (loss := sum(row["quantity"] for row in hub.list_items("/v1/losses"))) != sum(open_losses.values()):
             is_excused = OPEN_COUNT > 500 and hub.get_stock_row("north", "rice").get("needs_recount")
-            return fleet.check_condition(is_excused, f"loss {loss}, expected {sum(open_losses.values())}: {steps[-8:]}")
+            return check_condition(is_excused, f"loss {loss}, expected {sum(open_losses.values())}: {steps[-8:]}")
 
 
-run_scenario(run_test)
+run_fleet_scenario(run_test)

@@ -4,11 +4,13 @@ The camp records a delivery and completes its unloading task in one batch, befor
 An admin has completed that task meanwhile. `--control` lets the admin leave the task open.
 """
 
-from fault_tests.harness.goods_support import *
+from fault_tests.harness.fleet import run_fleet_scenario
+from fault_tests.harness.operations import build_batch, build_dispatch, build_receipt, build_stock
+from fault_tests.harness.options import IS_CONTROL
 
 
 def run_test(fleet):
-    hub, depot, camp = fleet.hub, fleet.add_device("depot"), fleet.add_device("camp")
+    hub, depot, camp = fleet.hub, fleet.add_offline_device("depot"), fleet.add_offline_device("camp")
     hub.write_operation(build_stock("receive", "depot", "insulin", 100))
     hub.write_operation({"type": "task.create", "task": "unload", "site": "camp", "title": "Unload the truck"})
     hub.write_operation({"type": "task.handoff", "task": "unload", "to": "camp"})
@@ -27,9 +29,9 @@ def run_test(fleet):
     print("batch:", hub.get_receipt(batch))
     print("corrected groups:", [(group["cause"]["goods"], group["changes"]) for group in hub.correct_groups()])
     fleet.synchronize(depot)
-    print("in transit:", hub.list_items("shipments"))
-    fleet.check_stock("depot", "insulin", 60)
-    fleet.check_stock("camp", "insulin", 40)
+    print("in transit:", hub.list_items("/v1/shipments"))
+    fleet.check_stock("depot", "insulin", 60, accepts_early_receipt=True)
+    fleet.check_stock("camp", "insulin", 40, accepts_early_receipt=True)
 
 
-run_scenario(run_test)
+run_fleet_scenario(run_test)

@@ -5,7 +5,8 @@ With --control, the second shipment has a new name.
 
 import time
 
-from fault_tests.harness.week_support import DEVICES, run_check
+from fault_tests.harness.cluster import DEVICES, run_camps_scenario
+from fault_tests.harness.options import IS_CONTROL
 
 RECONCILIATION_SECONDS = 15
 
@@ -24,23 +25,23 @@ def build_shipment(name, item, quantity):
     )
 
 
-def check_flags(cluster, is_control):
+def check_flags(cluster):
     sender, receiver, _ = DEVICES
     for item in ("rice", "soap"):
-        cluster.write_confirmed(sender, {"type": "stock.receive", "site": "north", "item": item, "quantity": 100})
+        cluster.write_everywhere(sender, {"type": "stock.receive", "site": "north", "item": item, "quantity": 100})
     for name, operation in zip((sender, receiver), build_shipment("A7", "rice", 30)):
-        cluster.write_confirmed(name, operation)
+        cluster.write_everywhere(name, operation)
     cluster.isolate_nodes(receiver)
     entry_ids = [
-        cluster.write_operation(name, operation)
-        for name, operation in zip((sender, receiver), build_shipment("B9" if is_control else "A7", "soap", 8))
+        cluster[name].write_applied(operation)["id"]
+        for name, operation in zip((sender, receiver), build_shipment("B9" if IS_CONTROL else "A7", "soap", 8))
     ]
     cluster.isolate_nodes()
     for entry_id in entry_ids:
         cluster.wait_until_confirmed(entry_id)
 
     deadline = time.monotonic() + RECONCILIATION_SECONDS
-    while (rows := cluster.list_items("/v1/stock?needs_recount=true")) and time.monotonic() < deadline:
+    while (rows := cluster.hub.list_items("/v1/stock?needs_recount=true")) and time.monotonic() < deadline:
         time.sleep(0.5)
     return [
         f"{row['site']}/{row['item']} (quantity {row['quantity']}): expected no flag, got "
@@ -50,4 +51,4 @@ def check_flags(cluster, is_control):
 
 
 if __name__ == "__main__":
-    run_check(check_flags, __doc__)
+    run_camps_scenario(check_flags)

@@ -3,7 +3,10 @@
 An offline tablet saves both acceptances without the offer, which is ordered first. With --control, it is ordered last.
 """
 
-from fault_tests.harness.shelves_support import *
+from fault_tests.harness.fleet import run_fleet_scenario
+from fault_tests.harness.operations import build_stock
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.scenario import check_condition
 
 
 def run_test(fleet):
@@ -21,9 +24,9 @@ def run_test(fleet):
     fleet.connect(tablet, idle_seconds=0)
     if IS_CONTROL:
         hub.write_confirmed(offer)
-    losses = hub.list_items("losses")
-    print(hub.list_items("stock"), hub.list_items("early-receipts"), sep="\n")
-    fleet.check_condition(not (all(receipts) and losses), f"all 100 units were accepted, and the losses are {losses}")
+    losses = hub.list_items("/v1/losses")
+    print(hub.list_items("/v1/stock"), hub.list_items("/v1/early-receipts"), sep="\n")
+    check_condition(not (all(receipts) and losses), f"all 100 units were accepted, and the losses are {losses}")
 
 
-run_scenario(run_test)
+run_fleet_scenario(run_test)

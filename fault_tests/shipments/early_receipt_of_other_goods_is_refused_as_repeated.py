@@ -3,7 +3,8 @@
 With --control, the second receipt has a new name.
 """
 
-from fault_tests.harness.week_support import HUB, run_check
+from fault_tests.harness.cluster import HUB, run_camps_scenario
+from fault_tests.harness.options import IS_CONTROL
 
 NAME_COUNT = 500
 
@@ -19,13 +20,13 @@ def build_receipt(name, item, quantity):
     }
 
 
-def check_precheck(cluster, is_control):
+def check_precheck(cluster):
     violations = []
     for quantity in range(1, NAME_COUNT + 1):
         name = f"A{quantity}"
-        cluster.write_operation(HUB, build_receipt(name, "rice", 30))
-        status, body = cluster.send_request(
-            HUB, "POST", "/v1/operations", build_receipt(f"B{quantity}" if is_control else name, "soap", quantity)
+        cluster[HUB].write_applied(build_receipt(name, "rice", 30))
+        status, body = cluster[HUB].send_request(
+            "POST", "/v1/operations", build_receipt(f"B{quantity}" if IS_CONTROL else name, "soap", quantity)
         )
         if status != 200:
             violations.append(
@@ -35,4 +36,4 @@ def check_precheck(cluster, is_control):
 
 
 if __name__ == "__main__":
-    run_check(check_precheck, __doc__)
+    run_camps_scenario(check_precheck)

@@ -4,7 +4,10 @@ A loss of 10 is acknowledged. The row then gets 520 acknowledged and 520 open lo
 With --control, it gets 500 of each.
 """
 
-from fault_tests.harness.parts_support import *
+from fault_tests.harness.fleet import run_fleet_scenario
+from fault_tests.harness.operations import build_stock
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.scenario import check_condition
 
 LOSS_COUNT = 500 if IS_CONTROL else 520
 
@@ -25,15 +28,15 @@ def build_acknowledgment(quantity):
 def run_test(fleet):
     hub = fleet.hub
     hub.write_operation(build_stock("receive", "depot", "rice", 200_000))
-    _, receipt = hub.write_lines(build_delivery("first", 10))
+    _, receipt = hub.write_operations(build_delivery("first", 10))
     hub.write_operation(build_acknowledgment(10))
     for index in range(2 * LOSS_COUNT):
-        hub.write_lines(build_delivery(f"trip-{index}", 1))
+        hub.write_operations(build_delivery(f"trip-{index}", 1))
         if index < LOSS_COUNT:
             hub.write_operation(build_acknowledgment(1))
     hub.write_confirmed({"type": "entry.amend", "id": receipt["id"], "item": "rice", "quantity": 100})
-    quantities = [row["quantity"] for row in hub.list_items("losses")]
-    fleet.check_condition(quantities == [LOSS_COUNT], f"expected the open losses [{LOSS_COUNT}], got {quantities}")
+    quantities = [row["quantity"] for row in hub.list_items("/v1/losses")]
+    check_condition(quantities == [LOSS_COUNT], f"expected the open losses [{LOSS_COUNT}], got {quantities}")
 
 
-run_scenario(run_test)
+run_fleet_scenario(run_test)

@@ -4,12 +4,14 @@ A dispatch of 100 was typed as 10, and is amended. An offline tablet has receive
 receipt merges before the amendment.
 """
 
-from fault_tests.harness.parts_support import *
+from fault_tests.harness.fleet import run_fleet_scenario
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.shipments import amend_entry, check_figures, receive_rice, start_shipment
 
 
 def run_test(fleet):
     shipment, dispatch = start_shipment(fleet.hub, 10)
-    tablet = add_offline_device(fleet, "tablet")
+    tablet = fleet.add_device("tablet", stays_connected=False)
     receive_rice(tablet, shipment, 10, 100)
     if IS_CONTROL:
         fleet.connect(tablet, idle_seconds=0)
@@ -18,4 +20,4 @@ def run_test(fleet):
     check_figures(fleet, stock=100)
 
 
-run_scenario(run_test)
+run_fleet_scenario(run_test)

@@ -4,7 +4,12 @@ Release 0.3.0 (KUMO_BINARY_2DEE6307) receives 90 of 100. After the raise, the re
 or with --reverse it is reversed. With --control, the amendment to 85 is left out.
 """
 
-from fault_tests.harness.parts_support import *
+import sys
+
+from fault_tests.harness.fleet import run_fleet_scenario
+from fault_tests.harness.options import BINARY, IS_CONTROL, OLD_BINARIES
+from fault_tests.harness.shipments import amend_entry, check_figures, receive_rice, start_shipment
+from fault_tests.harness.waiting import wait_until
 
 
 def run_test(fleet):
@@ -26,4 +31,4 @@ def run_test(fleet):
         check_figures(fleet, stock=100)
 
 
-run_scenario(run_test, os.environ["KUMO_BINARY_2DEE6307"])
+run_fleet_scenario(run_test, OLD_BINARIES["0.3.0"])

@@ -4,7 +4,9 @@ One node records three trips with one name, in sequence. The first was typed as 
 third is in transit when the first is amended. With --control, the third trip has another name.
 """
 
-from fault_tests.harness.trips_support import *
+from fault_tests.harness.fleet import run_fleet_scenario
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.shipments import amend_entry, check_figures, dispatch_stock, receive_rice, start_shipment
 
 
 def run_test(fleet):
@@ -18,4 +20,4 @@ def run_test(fleet):
     check_figures(fleet, stock=145, transit=50, losses=5)
 
 
-run_scenario(run_test)
+run_fleet_scenario(run_test)

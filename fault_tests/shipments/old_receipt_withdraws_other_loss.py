@@ -4,7 +4,9 @@ A loss of 10 is acknowledged, and one of 7 stays open. After 64 further acknowle
 receipt is amended, because its 10 units were found. With --control, there are 60 further losses.
 """
 
-from fault_tests.harness.parts_support import *
+from fault_tests.harness.fleet import run_fleet_scenario
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.shipments import acknowledge_loss, amend_entry, check_figures, receive_rice, start_shipment
 
 
 def run_test(fleet):
@@ -19,4 +21,4 @@ def run_test(fleet):
     check_figures(fleet, stock=193 + 4 * later_count, losses=7)
 
 
-run_scenario(run_test)
+run_fleet_scenario(run_test)

@@ -6,7 +6,14 @@ its receipt is reversed, or amended by `kumo amend` (--amend) or an `entry.amend
 
 import sys
 
-from fault_tests.harness.upgrades_support import *
+from fault_tests.harness.aging import advance_short_periods
+from fault_tests.harness.fleet import run_fleet_scenario
+from fault_tests.harness.operations import build_stock
+from fault_tests.harness.options import IS_CONTROL, OLD_BINARIES
+from fault_tests.harness.scenario import check_condition
+from fault_tests.harness.shipments import ACKNOWLEDGMENT, book_loss
+from fault_tests.harness.upgrades import upgrade_node
+from fault_tests.harness.waiting import wait_until
 
 
 def run_test(fleet):
@@ -21,7 +28,7 @@ def run_test(fleet):
     receipt = book_loss(hub, 5)
     hub.write_confirmed(ACKNOWLEDGMENT)
     if not IS_CONTROL:
-        advance_periods(hub, 2)
+        advance_short_periods(hub, 2)
     if "--raw" in sys.argv:
         hub.try_operation({"type": "entry.amend", "id": receipt["id"], "item": "rice", "quantity": 20})
     elif "--amend" in sys.argv:
@@ -30,8 +37,8 @@ def run_test(fleet):
         print(hub.run_command("reverse", receipt["id"], check=False))
     hub.wait_for_confirmation()
     print(hub.get_stock_row("north", "rice"))
-    losses = [row["quantity"] for row in hub.list_items("losses")]
-    fleet.check_condition(losses == [8], f"the first delivery has lost 8, and the losses are {losses}")
+    losses = [row["quantity"] for row in hub.list_items("/v1/losses")]
+    check_condition(losses == [8], f"the first delivery has lost 8, and the losses are {losses}")
 
 
-run_scenario(run_test, OLD_BINARY)
+run_fleet_scenario(run_test, OLD_BINARIES["0.3.0"])

@@ -6,11 +6,17 @@ for a second item on each waybill, --papers for receipts on any node with the pa
 With --old-hub, the hub runs KUMO_BINARY_2DEE6307, and each phase must end with equal digests on both releases.
 """
 
+import json
+import random
 import sys
 from collections import Counter
 from pathlib import Path
 
-from fault_tests.harness.parts_support import *
+from fault_tests.harness.fleet import run_fleet_scenario
+from fault_tests.harness.operations import build_stock
+from fault_tests.harness.options import BINARY, IS_CONTROL, OLD_BINARIES, get_option
+from fault_tests.harness.scenario import check_condition
+from fault_tests.harness.waiting import RequestError
 
 PHASE_COUNT = 5
 ROUTE = {"from": "depot", "to": "north"}
@@ -63,7 +69,7 @@ def write_event(node, history, event):
     item, kind = history["item"], event["kind"]
     if kind == "amend":
         request = {"id": history["receipts"][event["id"]]["id"], "item": item, "quantity": event["true"]}
-        draft = node.send_request("POST", "/v1/drafts/amendment", request)["operation"]
+        draft = node.call_api("POST", "/v1/drafts/amendment", request)["operation"]
         node.write_operation(draft)
         indexes = {receipt["id"]: index for index, receipt in history["receipts"].items()}
         return [
@@ -71,7 +77,7 @@ def write_event(node, history, event):
         ]
     if kind == "dispatch" and ("--codes" in sys.argv or "name" not in history):
         is_code = "--codes" in sys.argv
-        history["name"] = node.send_request("POST", "/v1/shipment-codes")["shipment"] if is_code else f"truck-{item}"
+        history["name"] = node.call_api("POST", "/v1/shipment-codes")["shipment"] if is_code else f"truck-{item}"
     line, name = {"item": item, "quantity": event["typed"]}, history["name"]
     if history["is_handoff"] and kind == "return":
         operation = {"type": "handoff.cancel", "handoff": name}
@@ -80,7 +86,7 @@ def write_event(node, history, event):
     elif kind == "dispatch":
         operation = {"type": "shipment.dispatch", "shipment": name, **ROUTE, "lines": [line]}
     else:
-        rows = node.list_items("handoffs", search=name)
+        rows = node.list_items("/v1/handoffs", search=name)
         remainder = sum(row["quantity"] for row in rows if row["item"] == item and row["handoff"] == name)
         line["expected"] = event["typed"] if kind == "part" else remainder
         line["quantity"] = remainder if kind == "return" else line["quantity"]
@@ -103,7 +109,7 @@ def run_test(fleet):
     for index, history in enumerate(histories):
         history["item"] = f"i{index}x"
     items = [history["item"] + suffix for history in histories for suffix in ("", "y")]
-    hub.write_lines([build_stock("receive", "depot", item, 1000) for item in items])
+    hub.write_operations([build_stock("receive", "depot", item, 1000) for item in items])
     tablets = [fleet.add_device(name) for name in ("tablet-1", "tablet-2")]
     for phase in range(PHASE_COUNT):
         fleet.disconnect(*tablets)
@@ -118,8 +124,8 @@ def run_test(fleet):
         for tablet in tablets:
             fleet.connect(tablet, idle_seconds=0)
         fleet.connect(*tablets, idle_seconds=0)
-    rows = {route: hub.list_items(route) for route in ("stock", "handoffs", "losses", "early-receipts")}
-    conflicts, results, sums = json.dumps(hub.list_items("conflicts")), [], Counter()
+    rows = {route: hub.list_items(f"/v1/{route}") for route in ("stock", "handoffs", "losses", "early-receipts")}
+    conflicts, results, sums = json.dumps(hub.list_items("/v1/conflicts")), [], Counter()
     for route, items in rows.items():
         for row in items:
             sums[row["site"] if route == "stock" else route, row["item"]] += row["quantity"]
@@ -138,9 +144,7 @@ def run_test(fleet):
         Path(output_path).write_text(json.dumps(results))
     kinds = Counter(problem for result in results for problem in result["problems"])
     is_met = "--old-hub" in sys.argv or not kinds["depot"] + kinds["north"]
-    fleet.check_condition(
-        is_met, f"{len(results)} histories have {dict(kinds)}; the digest is {hub.get_json('/v1/digest')}"
-    )
+    check_condition(is_met, f"{len(results)} histories have {dict(kinds)}; the digest is {hub.get_json('/v1/digest')}")
 
 
-run_scenario(run_test, os.environ["KUMO_BINARY_2DEE6307"] if "--old-hub" in sys.argv else BINARY)
+run_fleet_scenario(run_test, OLD_BINARIES["0.3.0"] if "--old-hub" in sys.argv else BINARY)

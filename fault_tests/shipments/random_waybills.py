@@ -6,12 +6,22 @@ Options: --seed=N, --count=N, --steps=N, --stock=N, --counts=PROBABILITY, --prot
 --hubs=N, --period-entries=N, --restarts, --output=FILE. --control omits the typos.
 """
 
+import contextlib
+import json
+import random
+import signal
 import sqlite3
 import sys
+import time
 from collections import Counter
 from pathlib import Path
 
-from fault_tests.harness.trucks_support import *
+from fault_tests.harness.clock_fleet import run_clock_scenario
+from fault_tests.harness.clocks import DAY_SECONDS, MINUTE_SECONDS, format_time
+from fault_tests.harness.operations import build_protection, build_stock
+from fault_tests.harness.options import IS_CONTROL, get_option
+from fault_tests.harness.scenario import check_condition
+from fault_tests.harness.waiting import RECONCILE_SECONDS, RequestError
 
 SITES = ("depot", "north")
 OPENING_QUANTITY = int(get_option("stock", 1000))
@@ -45,7 +55,7 @@ class History:
             except RequestError as error:
                 if "insufficient_stock" not in str(error) or IS_PROTECTED or "loss" in str(error):
                     raise
-                receipt = node.send_request("POST", "/v1/operations?precheck=false", operation)
+                receipt = node.call_api("POST", "/v1/operations?precheck=false", operation)
                 label += " (no precheck)"
                 if receipt["outcome"] != "applied":
                     raise
@@ -72,7 +82,7 @@ class History:
             return
         typed = {item: self.type_quantity(quantity) for item, quantity in actual.items()}
         route = {
-            "shipment": node.send_request("POST", "/v1/shipment-codes")["shipment"],
+            "shipment": node.call_api("POST", "/v1/shipment-codes")["shipment"],
             "from": "depot",
             "to": "north",
         }
@@ -86,7 +96,7 @@ class History:
             self.add_mistake(receipt, "depot", operation, typed, actual)
 
     def draft_receipt(self, node, codes):
-        return node.send_request("POST", "/v1/drafts/receipt", codes.encode())["operation"]
+        return node.call_api("POST", "/v1/drafts/receipt", codes.encode())["operation"]
 
     def build_receipt(self, draft, typed, is_partial):
         references = {line["item"]: line["expected"] for line in draft["lines"]}
@@ -195,7 +205,7 @@ class History:
         for item, quantity in list(mistake["wrong"].items()):
             request = {"id": receipt["id"], "item": item, "site": mistake["site"], "quantity": quantity}
             try:
-                draft = node.send_request("POST", "/v1/drafts/amendment", request)["operation"]
+                draft = node.call_api("POST", "/v1/drafts/amendment", request)["operation"]
             except RequestError as error:
                 self.log.append(f"{node.name} REFUSED draft of {label}: {error}")
                 return self.refusals.append(f"draft: {error}")
@@ -254,22 +264,24 @@ def add_tablet(fleet, name, site):
 def list_problems(fleet, histories):
     """Returns the problems of each history whose mistakes are all corrected."""
     hub, path = fleet.hub, fleet.root / "export.sqlite"
-    lists = {route: hub.list_items(route) for route in ("stock", "handoffs", "losses", "early-receipts")}
-    conflicts, sums = json.dumps(hub.list_items("conflicts")), Counter()
+    lists = {route: hub.list_items(f"/v1/{route}") for route in ("stock", "handoffs", "losses", "early-receipts")}
+    conflicts, sums = json.dumps(hub.list_items("/v1/conflicts")), Counter()
     for route, rows in lists.items():
         for row in rows:
             sums[route, row["site"] if route == "stock" else None, row["item"]] += row["quantity"]
     flagged = {(row["site"], row["item"]) for row in lists["stock"] if row.get("needs_recount")}
-    period = {"from": format_time(time.time() - DAY), "to": format_time(fleet.read_time() + DAY)}
+    period = {"from": format_time(time.time() - DAY_SECONDS), "to": format_time(fleet.read_time() + DAY_SECONDS)}
     reports = {
-        (site, line["item"]): line for site in SITES for line in hub.list_items("reports/period", site=site, **period)
+        (site, line["item"]): line
+        for site in SITES
+        for line in hub.list_items("/v1/reports/period", site=site, **period)
     }
     closings = {
         (node.name, step, site, line["item"]): line["closing"]
         for site in SITES
         for node in (hub, fleet.site_nodes[site][0])
         for step, end in enumerate(fleet.step_ends)
-        for line in node.list_items("reports/period", site=site, **{**period, "to": end})
+        for line in node.list_items("/v1/reports/period", site=site, **{**period, "to": end})
     }
     hub.run_command("export", "sqlite", str(path))
     query = "SELECT site, item, sum(change) FROM movements GROUP BY 1, 2"
@@ -288,7 +300,7 @@ def list_problems(fleet, histories):
                 if quantity != shelf and (site, item) not in flagged and f'"{item}"' not in conflicts:
                     problems.append(f"stock: {site} has {quantity} of {item}; expected {shelf}")
                 for node in (hub, fleet.site_nodes[site][0]):
-                    card = node.list_items("stock-card", site=site, item=item)
+                    card = node.list_items("/v1/stock-card", site=site, item=item)
                     if sum(row["change"] for row in card) != quantity or "unexplained" in json.dumps(card):
                         problems.append(f"card: {site} {item} on {node.name} does not explain {quantity}")
                 if exported[site, item] != quantity or max(line["closing"], 0) != quantity:
@@ -322,20 +334,20 @@ def run_test(fleet):
         History(fleet, index, random.Random(generator.random())) for index in range(int(get_option("count", 300)))
     ]
     if IS_PROTECTED:
-        fleet.hub.write_lines([build_protection(item) for history in histories for item in history.items])
+        fleet.hub.write_operations([build_protection(item) for history in histories for item in history.items])
         fleet.connect(*tablets)
-    fleet.hub.write_lines(
+    fleet.hub.write_operations(
         [build_stock("receive", *key, quantity) for history in histories for key, quantity in history.shelves.items()]
     )
     fleet.connect(*tablets)
     fleet.disconnect(*tablets)
     step_count, synchronized = int(get_option("steps", 12)), []
     for step in range(step_count + 2):
-        fleet.advance_time(20 * MINUTE)
+        fleet.advance_time(20 * MINUTE_SECONDS)
         synchronized.append("")
         for history in histories:
             history.run_step(f"{step}:", step >= step_count)
-        fleet.step_ends.append(format_time(fleet.read_time() + 10 * MINUTE))
+        fleet.step_ends.append(format_time(fleet.read_time() + 10 * MINUTE_SECONDS))
         if "--restarts" in sys.argv and generator.random() < 0.5:
             generator.choice(fleet.nodes).restart_process(signal_number=signal.SIGKILL)
         linked = [tablet for tablet in tablets if generator.random() < 0.35 or step >= step_count - 1]
@@ -345,9 +357,9 @@ def run_test(fleet):
         fleet.disconnect(*linked)
         synchronized[-1] = f"{step}:{','.join(tablet.name for tablet in linked)}"
         if step == step_count - 1:
-            for group in fleet.hub.list_items("conflict-groups"):
+            for group in fleet.hub.list_items("/v1/conflict-groups"):
                 with contextlib.suppress(RequestError):
-                    fleet.hub.send_request("POST", f"/v1/conflict-groups/{group['id']}/correct")
+                    fleet.hub.call_api("POST", f"/v1/conflict-groups/{group['id']}/correct")
             fleet.connect(*tablets, idle_seconds=0)
             fleet.disconnect(*tablets)
         fleet.hub.run_command("export", "sqlite", str(fleet.root / "export.sqlite"))
@@ -356,7 +368,7 @@ def run_test(fleet):
     if output_path := get_option("output", None):
         Path(output_path).write_text(json.dumps({"links": synchronized, "results": results}))
     kinds = Counter(problem.split(":")[0] for result in results for problem in result["problems"])
-    fleet.check_condition(not kinds, f"the problems of {len(results)} histories are {dict(kinds)}")
+    check_condition(not kinds, f"the problems of {len(results)} histories are {dict(kinds)}")
 
 
-run_scenario(run_test, int(get_option("hubs", 1)))
+run_clock_scenario(run_test, int(get_option("hubs", 1)))

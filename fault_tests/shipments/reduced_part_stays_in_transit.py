@@ -4,7 +4,9 @@ A dispatch of 100 is typed as 110 and amended. A part of 60 is typed as 70, the 
 With --control, the dispatch has no typo.
 """
 
-from fault_tests.harness.trips_support import *
+from fault_tests.harness.fleet import run_fleet_scenario
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.shipments import amend_entry, check_figures, receive_rice, start_shipment
 
 
 def run_test(fleet):
@@ -18,4 +20,4 @@ def run_test(fleet):
     check_figures(fleet, stock=100)
 
 
-run_scenario(run_test)
+run_fleet_scenario(run_test)

@@ -4,13 +4,17 @@ A tablet that lacks the dispatch of 100 scans its waybill, types a part of 15 as
 takes 65 of the truck's 85. With --control, the tablet has the dispatch.
 """
 
-from fault_tests.harness.clerks_support import *
+from fault_tests.harness.clock_fleet import run_clock_scenario
+from fault_tests.harness.operations import build_stock
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.shipments import amend_entry, receive_waybill, return_shipment, send_waybill
+from fault_tests.harness.waiting import RECONCILE_SECONDS
 
 
 def run_test(fleet):
     hub = fleet.hub
     hub.write_operation(build_stock("receive", "depot", "rice", 1000))
-    tablet = add_offline_device(fleet, "tablet")
+    tablet = fleet.add_device("tablet", stays_connected=False)
     _, codes = send_waybill(hub, {"rice": 100})
     if IS_CONTROL:
         fleet.connect(tablet, idle_seconds=0)
@@ -18,7 +22,7 @@ def run_test(fleet):
     fleet.connect(tablet, idle_seconds=0)
     return_shipment(hub)
     fleet.connect(tablet, idle_seconds=RECONCILE_SECONDS)
-    check_shelf(fleet, "depot", "rice", 985)
+    fleet.check_stock("depot", "rice", 985, accepts_early_receipt=True)
 
 
-run_scenario(run_test)
+run_clock_scenario(run_test)

@@ -4,14 +4,18 @@ An offer of 90 is typed as 100, and accepted whole. An offline tablet amends it,
 which is then cancelled. With --control, the cancellation precedes the merge.
 """
 
-from fault_tests.harness.clerks_support import *
+from fault_tests.harness.clock_fleet import run_clock_scenario
+from fault_tests.harness.operations import build_stock
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.shipments import accept_rice, amend_entry, offer_rice
+from fault_tests.harness.waiting import RECONCILE_SECONDS
 
 
 def run_test(fleet):
     hub = fleet.hub
     hub.write_operation(build_stock("receive", "depot", "rice", 1000))
     offer = offer_rice(hub, "truck-1", 100)
-    tablet = add_offline_device(fleet, "tablet")
+    tablet = fleet.add_device("tablet", stays_connected=False)
     amend_entry(tablet, offer, 90)
     accept_rice(hub, "truck-1", 100)
     offer_rice(hub, "truck-1", 50)
@@ -19,7 +23,7 @@ def run_test(fleet):
         fleet.connect(tablet, idle_seconds=0)
     hub.write_operation({"type": "handoff.cancel", "handoff": "truck-1"})
     fleet.connect(tablet, idle_seconds=RECONCILE_SECONDS)
-    check_shelf(fleet, "depot", "rice", 910)
+    fleet.check_stock("depot", "rice", 910, accepts_early_receipt=True)
 
 
-run_scenario(run_test)
+run_clock_scenario(run_test)

@@ -5,7 +5,14 @@ which takes no quantity. The depot then lacks 10. With --sequential, the hub ame
 books a loss. With --control, the hub has the amendment before the return.
 """
 
-from fault_tests.harness.clerks_support import *
+import contextlib
+import sys
+
+from fault_tests.harness.clock_fleet import run_clock_scenario
+from fault_tests.harness.operations import build_stock
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.shipments import amend_entry, receive_waybill, return_shipment, send_waybill
+from fault_tests.harness.waiting import RECONCILE_SECONDS, RequestError
 
 
 def run_test(fleet):
@@ -13,7 +20,10 @@ def run_test(fleet):
     hub.write_operation(build_stock("receive", "depot", "rice", 1000))
     _, codes = send_waybill(hub, {"rice": 100})
     part = receive_waybill(hub, codes, {"rice": 40}, is_partial=True)
-    tablet, is_sequential = add_offline_device(fleet, "tablet"), "--sequential" in sys.argv and not IS_CONTROL
+    tablet, is_sequential = (
+        fleet.add_device("tablet", stays_connected=False),
+        "--sequential" in sys.argv and not IS_CONTROL,
+    )
     if not is_sequential:
         amend_entry(tablet, part, 30)
     if IS_CONTROL:
@@ -23,7 +33,7 @@ def run_test(fleet):
         with contextlib.suppress(RequestError):
             amend_entry(hub, part, 30)
     fleet.connect(tablet, idle_seconds=RECONCILE_SECONDS)
-    check_shelf(fleet, "depot", "rice", 970)
+    fleet.check_stock("depot", "rice", 970, accepts_early_receipt=True)
 
 
-run_scenario(run_test)
+run_clock_scenario(run_test)

@@ -4,7 +4,11 @@ Of 100 units, the camp takes 30, and records 25 of another truck as a second par
 offline tablet reverses that part. With --control, the tablet amends that entry to 0 instead.
 """
 
-from fault_tests.harness.clerks_support import *
+from fault_tests.harness.clock_fleet import run_clock_scenario
+from fault_tests.harness.operations import build_stock
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.shipments import amend_entry, receive_waybill, return_shipment, send_waybill
+from fault_tests.harness.waiting import RECONCILE_SECONDS
 
 
 def run_test(fleet):
@@ -13,14 +17,14 @@ def run_test(fleet):
     _, codes = send_waybill(hub, {"rice": 100})
     receive_waybill(hub, codes, {"rice": 30}, is_partial=True)
     part = receive_waybill(hub, codes, {"rice": 25}, is_partial=True)
-    tablet = add_offline_device(fleet, "tablet")
+    tablet = fleet.add_device("tablet", stays_connected=False)
     if IS_CONTROL:
         amend_entry(tablet, part, 0)
     else:
         tablet.write_operation({"type": "entry.reverse", "id": part["id"]})
     return_shipment(hub)
     fleet.connect(tablet, idle_seconds=RECONCILE_SECONDS)
-    check_shelf(fleet, "depot", "rice", 970)
+    fleet.check_stock("depot", "rice", 970, accepts_early_receipt=True)
 
 
-run_scenario(run_test)
+run_clock_scenario(run_test)

@@ -5,7 +5,9 @@ dispatch arrives. Forty other early receipts have quantities that the name never
 the first period's trips.
 """
 
-from fault_tests.harness.aged_support import IS_CONTROL, pass_periods, run_scenario
+from fault_tests.harness.aging import pass_periods
+from fault_tests.harness.mesh import run_mesh_scenario
+from fault_tests.harness.options import IS_CONTROL
 
 ROUTE = {"shipment": "water-truck", "from": "depot", "to": "north"}
 
@@ -28,13 +30,13 @@ def check_early_receipts(cluster):
             hub.write_operation(
                 {"type": "shipment.dispatch", **ROUTE, "lines": [{"item": "water", "quantity": quantity}]}
             )
-            hub.write_operation(build_receipt(quantity), "?wait=confirmed")
+            hub.write_operation(build_receipt(quantity), wait="confirmed")
         pass_periods(hub, 1)
 
     def is_refused(quantity):
         # The second operation always fails, so nothing is saved, and the error names the first line only if that is refused.
         failing_operation = {"type": "task.claim", "task": "missing"}
-        return hub.write_operations([build_receipt(quantity), failing_operation])[1]["error"]["line"] == 1
+        return hub.send_operations([build_receipt(quantity), failing_operation])[1]["error"]["line"] == 1
 
     violations = []
     if is_refused(1000):
@@ -48,4 +50,4 @@ def check_early_receipts(cluster):
     return violations
 
 
-run_scenario(check_early_receipts)
+run_mesh_scenario(check_early_receipts)

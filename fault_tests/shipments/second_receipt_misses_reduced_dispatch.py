@@ -4,12 +4,14 @@ A dispatch of 90 was typed as 100, and is amended. An offline tablet mistypes it
 the 90 again. With --control, its first receipt is right.
 """
 
-from fault_tests.harness.parts_support import *
+from fault_tests.harness.fleet import run_fleet_scenario
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.shipments import amend_entry, check_figures, receive_rice, start_shipment
 
 
 def run_test(fleet):
     shipment, dispatch = start_shipment(fleet.hub, 100)
-    tablet = add_offline_device(fleet, "tablet")
+    tablet = fleet.add_device("tablet", stays_connected=False)
     amend_entry(fleet.hub, dispatch, 90)
     if not IS_CONTROL:
         receipt = receive_rice(tablet, shipment, 100, 9)
@@ -19,4 +21,4 @@ def run_test(fleet):
     check_figures(fleet, stock=90)
 
 
-run_scenario(run_test)
+run_fleet_scenario(run_test)

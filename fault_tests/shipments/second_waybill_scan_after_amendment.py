@@ -3,17 +3,23 @@
 The camp receives it offline, while the depot amends one line of the dispatch. The control omits the amendment.
 """
 
-from fault_tests.harness.connectors_support import *
+import json
+
+from fault_tests.harness.api import wait_for_convergence
+from fault_tests.harness.deployment import add_device, start_hub
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.scenario import run_scenario
+from fault_tests.harness.stock import get_stock
 
 
-def run_test(root, is_control):
+def run_test(root):
     hub = start_hub(root)
     tablet = add_device(root, hub, "tablet")
     hub.write_operations(
         [{"type": "stock.receive", "site": "depot", "item": item, "quantity": 100} for item in ("rice", "oil")]
     )
     wait_for_convergence([hub, tablet])
-    tablet.disconnect()
+    tablet.set_connected(False)
     result = hub.run_command(
         "waybill",
         "send",
@@ -28,10 +34,10 @@ def run_test(root, is_control):
     )
     [shipment] = hub.list_items("/v1/shipments")
     codes = hub.get_json("/v1/waybill", shipment=shipment["shipment"])["codes"]
-    if not is_control:
+    if not IS_CONTROL:
         hub.run_command("amend", json.loads(result.stdout)["id"], "--item", "rice", "--quantity", "38")
     tablet.run_command("waybill", "receive", *codes, "--arrived", "rice=37")
-    tablet.reconnect()
+    tablet.set_connected(True)
     wait_for_convergence([hub, tablet])
     expected_stock = get_stock(tablet, "north")
     result = tablet.run_command("waybill", "receive", *codes, check=False)

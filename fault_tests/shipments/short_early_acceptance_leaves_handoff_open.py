@@ -3,35 +3,36 @@
 A refusal of that acceptance, with nothing saved, passes too. With --control, the receiver has seen the offer.
 """
 
-from fault_tests.harness.week_support import DEVICES, HUB, run_check
+from fault_tests.harness.cluster import DEVICES, HUB, run_camps_scenario
+from fault_tests.harness.options import IS_CONTROL
 
 LINE = {"handoff": "A7", "from": "north", "to": "south", "item": "rice"}
 
 
-def check_handoff(cluster, is_control):
+def check_handoff(cluster):
     sender, receiver, _ = DEVICES
-    cluster.write_confirmed(sender, {"type": "stock.receive", "site": "north", "item": "rice", "quantity": 100})
-    if not is_control:
+    cluster.write_everywhere(sender, {"type": "stock.receive", "site": "north", "item": "rice", "quantity": 100})
+    if not IS_CONTROL:
         cluster.isolate_nodes(receiver)
-    offer_id = cluster.write_operation(sender, {"type": "handoff.offer", **LINE, "quantity": 30})
-    cluster.wait_until_confirmed(offer_id, (HUB, receiver) if is_control else (HUB,))
-    status, receipt = cluster.send_request(
-        receiver, "POST", "/v1/operations", {"type": "handoff.accept", **LINE, "quantity": 27}
+    offer_id = cluster[sender].write_applied({"type": "handoff.offer", **LINE, "quantity": 30})["id"]
+    cluster.wait_until_confirmed(offer_id, (HUB, receiver) if IS_CONTROL else (HUB,))
+    status, receipt = cluster[receiver].send_request(
+        "POST", "/v1/operations", {"type": "handoff.accept", **LINE, "quantity": 27}
     )
-    if status in (400, 409) and not is_control:
+    if status in (400, 409) and not IS_CONTROL:
         return []
     cluster.isolate_nodes()
     cluster.wait_until_confirmed(receipt["id"])
 
     violations = []
     for path, expected in (("/v1/handoffs", []), ("/v1/losses", [3])):
-        if (quantities := [row["quantity"] for row in cluster.list_items(path)]) != expected:
+        if (quantities := [row["quantity"] for row in cluster.hub.list_items(path)]) != expected:
             violations.append(f"quantities of GET {path}: expected {expected}, got {quantities}")
-    status, body = cluster.send_request(HUB, "POST", "/v1/operations", {"type": "handoff.offer", **LINE, "quantity": 5})
+    status, body = cluster[HUB].send_request("POST", "/v1/operations", {"type": "handoff.offer", **LINE, "quantity": 5})
     if status != 200:
         violations.append(f"next offer of {LINE['handoff']}: expected status 200, got {status} {body['error']['code']}")
     return violations
 
 
 if __name__ == "__main__":
-    run_check(check_handoff, __doc__)
+    run_camps_scenario(check_handoff)

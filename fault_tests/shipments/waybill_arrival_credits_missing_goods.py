@@ -2,7 +2,10 @@
 
 import re
 
-from fault_tests.harness.files_support import is_reported, run_scenario, start_hub, write_csv
+from fault_tests.harness.deployment import start_hub
+from fault_tests.harness.options import IS_CONTROL, load_input
+from fault_tests.harness.scenario import run_scenario
+from fault_tests.harness.tables import is_reported, write_csv
 
 DEFAULT_INPUT = {
     "item": "insulin",
@@ -13,7 +16,7 @@ DEFAULT_INPUT = {
 }
 
 
-def run_test(root, test_input, is_control):
+def run_test(root, test_input):
     item, lot, arrived_quantity = test_input["item"], test_input["lot"], test_input["arrived_quantity"]
     hub = start_hub(root)
     path = write_csv(root / "lines.csv", [["item", "lot", "quantity"], [item, lot, test_input["sent_quantity"]]])
@@ -21,9 +24,9 @@ def run_test(root, test_input, is_control):
     shipment = re.search(
         r"KS-[0-9A-Z-]+", hub.run_command("waybill", "send", path, "--site", "depot", "--to", "camp").stderr
     )[0]
-    goods = f"{item}@{lot}" if is_control else test_input["typed_goods"]
+    goods = f"{item}@{lot}" if IS_CONTROL else test_input["typed_goods"]
     if is_reported(
-        hub.run_command("waybill", "receive", shipment, "--arrived", f"{goods}={arrived_quantity}", check=is_control)
+        hub.run_command("waybill", "receive", shipment, "--arrived", f"{goods}={arrived_quantity}", check=IS_CONTROL)
     ):
         return []
     rows = hub.list_items("/v1/stock", site="camp")
@@ -35,4 +38,4 @@ def run_test(root, test_input, is_control):
     return []
 
 
-run_scenario(run_test, DEFAULT_INPUT)
+run_scenario(run_test, load_input(DEFAULT_INPUT))

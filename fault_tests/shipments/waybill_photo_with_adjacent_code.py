@@ -9,7 +9,10 @@ import json
 import math
 import re
 
-from fault_tests.harness.files_support import run_scenario, start_hub, write_csv
+from fault_tests.harness.deployment import start_hub
+from fault_tests.harness.options import IS_CONTROL, load_input
+from fault_tests.harness.scenario import run_scenario
+from fault_tests.harness.tables import write_csv
 
 DEFAULT_INPUT = {"line_count": 200, "item_prefix": "MED", "code_number": 1, "fill_ratio": 0.5}
 PAGE_WIDTH_MM = 190
@@ -87,7 +90,7 @@ def read_photo(node, codes, target, fill_ratio, aspect_ratio, offset):
     return []
 
 
-def run_test(root, test_input, is_control):
+def run_test(root, test_input):
     rows = [["item", "lot", "expires_on", "quantity"]]
     for index in range(test_input["line_count"]):
         lot = "L" + hashlib.sha256(str(index).encode()).hexdigest()[:6].upper()
@@ -107,7 +110,7 @@ def run_test(root, test_input, is_control):
     )[0]
     waybill = json.loads(hub.run_command("waybill", "print", shipment, "--json").stdout)
     codes, index = parse_codes(waybill["html"]), test_input["code_number"] - 1
-    visible_codes = [codes[index]] if is_control else codes
+    visible_codes = [codes[index]] if IS_CONTROL else codes
     results = [
         waybill["codes"][index]
         in read_photo(hub, visible_codes, codes[index], test_input["fill_ratio"], aspect_ratio, offset)
@@ -119,4 +122,4 @@ def run_test(root, test_input, is_control):
     return [f"code {index + 1} of {len(codes)} is unreadable in {results.count(False)} of {len(results)} photographs"]
 
 
-run_scenario(run_test, DEFAULT_INPUT)
+run_scenario(run_test, load_input(DEFAULT_INPUT))

@@ -3,14 +3,11 @@
 import json
 import re
 
-from fault_tests.harness.files_support import (
-    add_device,
-    run_scenario,
-    start_hub,
-    start_offline,
-    wait_until_merged,
-    write_csv,
-)
+from fault_tests.harness.deployment import enrol_device, start_hub, start_without_hub, wait_until_merged
+from fault_tests.harness.options import IS_CONTROL, load_input
+from fault_tests.harness.scenario import run_scenario
+from fault_tests.harness.stock import read_expiry_dates
+from fault_tests.harness.tables import write_csv
 
 DEFAULT_INPUT = {
     "item": "insulin",
@@ -21,10 +18,10 @@ DEFAULT_INPUT = {
 }
 
 
-def run_test(root, test_input, is_control):
+def run_test(root, test_input):
     item, lot, corrected_date = test_input["item"], test_input["lot"], test_input["corrected_date"]
     hub = start_hub(root)
-    device = add_device(root, hub, "camp", ["writer"] if is_control else ["writer", "admin"]).start_process()
+    device = enrol_device(root, hub, "camp", ["writer"] if IS_CONTROL else ["writer", "admin"]).start_process()
     hub.write_operation({"type": "kv.put", "key": "setup", "value": True}, wait="confirmed")
     wait_until_merged(hub, device)
     device.stop_process()
@@ -41,14 +38,14 @@ def run_test(root, test_input, is_control):
     hub.write_operation({"type": "lot.set", "item": item, "lot": lot, "expires_on": corrected_date}, wait="confirmed")
     hub.stop_process()
 
-    start_offline(device)
+    start_without_hub(device)
     device.run_command("waybill", "receive", *codes)
     hub.start_process()
     wait_until_merged(hub, device)
-    date = hub.read_expiry_dates()[item, lot]
+    date = read_expiry_dates(hub)[item, lot]
     if date != corrected_date and not hub.list_items("/v1/conflicts"):
         return [f"the confirmed expires_on is {date} with no conflict; an admin had corrected it to {corrected_date}"]
     return []
 
 
-run_scenario(run_test, DEFAULT_INPUT)
+run_scenario(run_test, load_input(DEFAULT_INPUT))

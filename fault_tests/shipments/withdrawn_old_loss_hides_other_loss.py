@@ -4,7 +4,12 @@ Under release 0.3.0, a dispatch of 40 is mistyped as 50, and the loss of 10 is a
 shipment loses 7, and the dispatch is amended, or with --reverse its receipt is reversed. With --control, the raise comes first.
 """
 
-from fault_tests.harness.fleet_support import *
+import sys
+
+from fault_tests.harness.mesh import run_mesh_scenario
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.shipments import deliver_rice
+from fault_tests.harness.upgrades import start_old_database, upgrade_database
 
 
 def check_losses(cluster):
@@ -13,9 +18,7 @@ def check_losses(cluster):
     if IS_CONTROL:
         upgrade_database(hub)
     dispatch_id, receipt_id = deliver_rice(hub, "first", 50, 40)
-    hub.write_operation(
-        {"type": "loss.acknowledge", "site": "north", "item": "rice", "quantity": 10}, "?wait=confirmed"
-    )
+    hub.write_operation({"type": "loss.acknowledge", "site": "north", "item": "rice", "quantity": 10}, wait="confirmed")
     if not IS_CONTROL:
         upgrade_database(hub)
     deliver_rice(hub, "second", 50, 43)
@@ -26,4 +29,4 @@ def check_losses(cluster):
     return [] if quantities == [7] else [f"the losses are {quantities}; expected the second shipment's 7"]
 
 
-run_scenario(check_losses)
+run_mesh_scenario(check_losses)

@@ -6,8 +6,16 @@ fail with ENOSPC. The control has no limit.
 """
 
 import resource
+import shutil
+import signal
+import subprocess
+import sys
 
-from fault_tests.harness.connectors_support import *
+from fault_tests.harness.deployment import start_hub
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.proxy import Proxy
+from fault_tests.harness.scenario import run_scenario
+from fault_tests.harness.sqlite_export import get_exported_length, query_export
 
 ITEM_COUNT, STOCK_ROW_COUNT = 20_000, 100_000
 
@@ -26,7 +34,7 @@ def read_summary(database_path):
     }
 
 
-def run_test(root, is_control):
+def run_test(root):
     hub = start_hub(root)
     hub.write_operations(build_catalogue(), bulk="true", wait="confirmed")
     hub.write_operations(
@@ -54,21 +62,21 @@ def run_test(root, is_control):
         ],
         wait="confirmed",
     )
-    gateway, violations = TcpProxy(hub.api_port), []
+    gateway, violations = Proxy(hub.api_port), []
     gateway.bytes_per_second = 10_000_000
     # The result depends on which table's insertion fails, so the script tries several limits.
-    for free_kilobytes in range(768, 1536 if is_control else 6144, 256):
+    for free_kilobytes in range(768, 1536 if IS_CONTROL else 6144, 256):
         output_directory = root / f"output-{free_kilobytes}"
         output_directory.mkdir()
         database_path, free_bytes = output_directory / "export.db", free_kilobytes << 10
-        uses_tmpfs = "--tmpfs" in sys.argv and not is_control
+        uses_tmpfs = "--tmpfs" in sys.argv and not IS_CONTROL
         if uses_tmpfs:
             size = original_path.stat().st_size + free_bytes
             subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={size}", "tmpfs", output_directory], check=True)
         shutil.copy(original_path, database_path)
 
         def limit_file_size():
-            if not (is_control or uses_tmpfs):
+            if not (IS_CONTROL or uses_tmpfs):
                 signal.signal(signal.SIGXFSZ, signal.SIG_IGN)
                 resource.setrlimit(resource.RLIMIT_FSIZE, (free_bytes, free_bytes))
 

@@ -3,9 +3,13 @@
 The column is generated, or is NOT NULL with a default. --control adds plain columns.
 """
 
+import contextlib
 import sqlite3
 
-from fault_tests.harness.clients_support import *
+from fault_tests.harness.fleet import run_fleet_scenario
+from fault_tests.harness.operations import build_stock
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.scenario import check_condition
 
 
 def run_test(fleet):
@@ -17,9 +21,7 @@ def run_test(fleet):
             database.execute(f"ALTER TABLE stock ADD COLUMN {definition.split()[0] if IS_CONTROL else definition}")
         hub.write_confirmed(build_stock("receive", "north", "rice", 40))
         result = hub.run_command("export", "sqlite", str(path), check=False)
-        fleet.check_condition(
-            result.returncode == 0, f"the update after adding `{definition}`: {result.stderr.strip()}"
-        )
+        check_condition(result.returncode == 0, f"the update after adding `{definition}`: {result.stderr.strip()}")
 
 
-run_scenario(run_test)
+run_fleet_scenario(run_test)

@@ -3,10 +3,13 @@
 The value is an order form whose lines have the members `site` and `item`. The control uses other member names.
 """
 
-from fault_tests.harness.connectors_support import *
+from fault_tests.harness.deployment import start_hub
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.scenario import run_scenario
+from fault_tests.harness.sqlite_export import query_export, start_export_follower, wait_for_export
 
 
-def run_test(root, is_control):
+def run_test(root):
     hub = start_hub(root)
     hub.write_operations(
         [{"type": "stock.receive", "site": site, "item": "rice", "quantity": 40} for site in ("north", "south")],
@@ -16,7 +19,7 @@ def run_test(root, is_control):
     start_export_follower(hub, database_path)
     if not wait_for_export(hub, database_path):
         raise TimeoutError("the first export did not finish")
-    site_member = "camp" if is_control else "site"
+    site_member = "camp" if IS_CONTROL else "site"
     order_lines = [
         {site_member: "", "item": "rice", "quantity": 5},
         {site_member: "north ", "item": "rice", "quantity": 2},

@@ -3,23 +3,26 @@
 The control adds that column before the command starts, which the export supports.
 """
 
-from fault_tests.harness.connectors_support import *
+from fault_tests.harness.deployment import start_hub
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.scenario import run_scenario
+from fault_tests.harness.sqlite_export import query_export, start_export_follower, wait_for_export
 
 ADD_COLUMN = "ALTER TABLE stock ADD COLUMN unit_price INTEGER"
 
 
-def run_test(root, is_control):
+def run_test(root):
     hub = start_hub(root)
     operation = {"type": "stock.receive", "site": "north", "item": "rice", "quantity": 40}
     database_path = root / "export.db"
     hub.run_command("export", "sqlite", str(database_path))
-    if is_control:
+    if IS_CONTROL:
         query_export(database_path, ADD_COLUMN)
     hub.write_operation(operation, wait="confirmed")
     start_export_follower(hub, database_path)
     if not wait_for_export(hub, database_path):
         raise TimeoutError("the first update did not finish")
-    if not is_control:
+    if not IS_CONTROL:
         query_export(database_path, ADD_COLUMN)
     hub.write_operation(operation, wait="confirmed")
     if wait_for_export(hub, database_path, timeout=30):

@@ -3,10 +3,14 @@
 The control stores 1e300 instead of 1e400.
 """
 
-from fault_tests.harness.connectors_support import *
+from fault_tests.harness.api import wait_for_convergence
+from fault_tests.harness.deployment import add_device, start_hub
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.scenario import run_scenario
+from fault_tests.harness.sqlite_export import query_export, start_export_follower, wait_for_export
 
 
-def run_test(root, is_control):
+def run_test(root):
     hub = start_hub(root)
     device = add_device(root, hub, "tablet")
     receipt_operation = {"type": "stock.receive", "site": "north", "item": "rice", "quantity": 40}
@@ -15,8 +19,8 @@ def run_test(root, is_control):
     follower = start_export_follower(hub, database_path)
     if not wait_for_export(hub, database_path):
         raise TimeoutError("the first export did not finish")
-    body = '{"type": "kv.put", "key": "limits/max", "value": %s}' % ("1e300" if is_control else "1e400")
-    status, response, _ = device.send_request("POST", "/v1/operations?wait=confirmed", body)
+    body = '{"type": "kv.put", "key": "limits/max", "value": %s}' % ("1e300" if IS_CONTROL else "1e400")
+    status, response = device.send_request("POST", "/v1/operations?wait=confirmed", body)
     if status != 200:
         print(f"the node refused the value: {response}")
         return []

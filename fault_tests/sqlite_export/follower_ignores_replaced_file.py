@@ -4,12 +4,16 @@ import contextlib
 import json
 import subprocess
 
-from fault_tests.harness.console_support import read_export, run_scenario, start_hub, wait_until
+from fault_tests.harness.deployment import start_hub
+from fault_tests.harness.options import IS_CONTROL, load_input
+from fault_tests.harness.scenario import run_scenario
+from fault_tests.harness.sqlite_export import read_export
+from fault_tests.harness.waiting import wait_until
 
 DEFAULT_INPUT = {}
 
 
-def run_test(root, _, is_control):
+def run_test(root, _):
     hub, path, log_path = start_hub(root), root / "export.sqlite", root / "follower.log"
     command = [hub.binary, "export", "sqlite", path, "--follow", "--json", "--data-dir", hub.directory]
 
@@ -24,10 +28,10 @@ def run_test(root, _, is_control):
         wait_until(lambda: follower.poll() is not None or has_reported_length(), f"the export of {length} entries")
 
     with open(log_path, "w") as log:
-        follower = subprocess.Popen(command, stdout=log, env=hub.environment)
+        follower = subprocess.Popen(command, stdout=log, env=hub.build_environment())
     try:
         receive_and_wait("rice")
-        if not is_control:
+        if not IS_CONTROL:
             for file in root.glob(f"{path.name}*"):
                 file.unlink()
         hub.run_command("export", "sqlite", path)
@@ -40,4 +44,4 @@ def run_test(root, _, is_control):
         follower.wait()
 
 
-run_scenario(run_test, DEFAULT_INPUT)
+run_scenario(run_test, load_input(DEFAULT_INPUT))

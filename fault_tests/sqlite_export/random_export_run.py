@@ -2,14 +2,10 @@
 
 import random
 
-from fault_tests.harness.console_support import (
-    add_device,
-    compare_exports,
-    run_scenario,
-    start_hub,
-    start_offline,
-    wait_until_merged,
-)
+from fault_tests.harness.deployment import enrol_device, start_hub, start_without_hub, wait_until_merged
+from fault_tests.harness.options import IS_CONTROL, load_input
+from fault_tests.harness.scenario import run_scenario
+from fault_tests.harness.sqlite_export import compare_exports
 
 DEFAULT_INPUT = {"seed": 1, "round_count": 8, "operation_count": 25}
 SITES, ITEMS, LOTS, NAMES = ["north", "south", "east"], ["rice", "oil", "soap"], ["", "A"], ["W1", "W2", "W3"]
@@ -53,10 +49,10 @@ def build_operation(generator, node, entries):
     )
 
 
-def run_test(root, test_input, is_control):
+def run_test(root, test_input):
     generator, entries, path = random.Random(test_input["seed"]), [], root / "export.sqlite"
     hub = start_hub(root)
-    device = add_device(root, hub, "north").start_process()
+    device = enrol_device(root, hub, "north").start_process()
 
     def write_operations(node):
         for _ in range(test_input["operation_count"]):
@@ -72,7 +68,7 @@ def run_test(root, test_input, is_control):
         wait_until_merged(hub, device)
         if violations := compare_exports(hub, path):
             return ["the exports differ after a merge", *violations]
-        if not is_control:
+        if not IS_CONTROL:
             hub.stop_process()
             list(write_operations(device))
             device.stop_process()
@@ -80,10 +76,10 @@ def run_test(root, test_input, is_control):
         for operation in write_operations(hub):
             if violations := compare_exports(hub, path):
                 return [f"the exports differ after {operation}", *violations]
-        if not is_control:
-            start_offline(device)
+        if not IS_CONTROL:
+            start_without_hub(device)
     print(f"entry_count: {hub.get_status()['confirmed_length']}")
     return []
 
 
-run_scenario(run_test, DEFAULT_INPUT)
+run_scenario(run_test, load_input(DEFAULT_INPUT))

@@ -4,7 +4,19 @@ The device is wiped, and gets its view from a bundle. A new lot arrives, all of 
 bundles and `kumo storage acknowledge-loss` follow. With --control, the device has a link to the hub for a moment.
 """
 
-from fault_tests.harness.storage_support import *
+import shutil
+import time
+
+from fault_tests.harness.deployment import (
+    disconnect_device,
+    start_proxied_hubs,
+    start_site_device,
+    wait_for_automatic_writes,
+)
+from fault_tests.harness.escrow import grant_share
+from fault_tests.harness.operations import build_movement
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.scenario import run_scenario
 
 
 def exchange_bundles(root, hub, device):
@@ -17,7 +29,7 @@ def exchange_bundles(root, hub, device):
 
 
 def check_wipe(root):
-    (hub,) = start_hubs(root)
+    (hub,) = start_proxied_hubs(root)
     device = start_site_device(root, "tablet", hub)
     grant_share(hub, device)
     shutil.rmtree(device.stop_process().data_directory)
@@ -29,11 +41,11 @@ def check_wipe(root):
     for _ in range(2):
         exchange_bundles(root, hub, device)
     print(device.run_command("storage", "acknowledge-loss").stdout)
-    write_confirmed(hub, build_movement("receive", 50, lot="new"))
+    hub.confirm_operations(build_movement("receive", 50, lot="new"))
     for _ in range(2):
         exchange_bundles(root, hub, device)
-    code, body = device.write_operations([build_movement("issue", 1, lot="new")])
-    rows = hub.list_items("/v1/stock?view=confirmed")
+    code, body = device.send_operations([build_movement("issue", 1, lot="new")])
+    rows = hub.list_items("/v1/stock?view=confirmed", limit=10000)
     return [] if code == 200 else [f"an issue of the new lot returned {code} {body}; the hub has {rows}"]
 
 

@@ -4,16 +4,23 @@ One of three hubs is restored from a copy, wiped (--wipe) or damaged (--damage),
 With --two, there are two hubs. With --obey, the operator follows the advice. With --control, the link is up from the start.
 """
 
+import os
+import shutil
 import sys
+import time
 
-from fault_tests.harness.operators_support import *
+from fault_tests.harness.aging import put_rows
+from fault_tests.harness.deployment import start_proxied_hubs, wait_for_automatic_writes
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.recovery import back_up_hub
+from fault_tests.harness.scenario import run_scenario
 
 
 def check_status(root):
-    hubs = start_hubs(root, 2 if "--two" in sys.argv else 3)
+    hubs = start_proxied_hubs(root, 2 if "--two" in sys.argv else 3)
     hub = hubs[-1]
     back_up_hub(hub, root / "backup")
-    hubs[0].put_rows("row", 12000, 1000, batch_size=200)
+    put_rows(hubs[0], "row", 12000, value_bytes=1000, batch_size=200)
     wait_for_automatic_writes(*hubs)
     hub.stop_process()
     if "--wipe" in sys.argv:
@@ -22,8 +29,8 @@ def check_status(root):
         path = max((hub.data_directory / "wal").iterdir(), key=lambda path: path.stat().st_size)
         os.truncate(path, 100_000)
     else:
-        replace_directory(hub, root / "backup")
-    for _, proxy in hub.proxies:
+        hub.restore_backup(root / "backup")
+    for proxy in hub.proxies:
         proxy.delay_seconds = 0.3
     hub.set_connected(IS_CONTROL)
     hub.start_process()

@@ -4,13 +4,25 @@ A tablet issues its share offline, and is wiped. Its new write-ahead log is cut 
 --restart, it restarts after the command. With --bundle, it gets the chain from a bundle.
 """
 
+import os
+import shutil
+import signal
 import sys
+import time
 
-from fault_tests.harness.operators_support import *
+from fault_tests.harness.deployment import (
+    disconnect_device,
+    start_proxied_hubs,
+    start_site_device,
+    wait_for_automatic_writes,
+)
+from fault_tests.harness.escrow import check_second_issue, grant_share, issue_guaranteed
+from fault_tests.harness.scenario import run_scenario
+from fault_tests.harness.waiting import PLANNING_SECONDS
 
 
 def check_wipe(root):
-    (hub,) = start_hubs(root)
+    (hub,) = start_proxied_hubs(root)
     tablet = start_site_device(root, "tablet", hub)
     issue = grant_share(hub, tablet)
     wait_for_automatic_writes(hub, tablet)

@@ -4,26 +4,34 @@ One bit flips in the entries of a confirmed checkpoint, which the write-ahead lo
 deleted. With --control, no bit flips.
 """
 
-from fault_tests.harness.disks_support import *
+import shutil
+import time
+
+from fault_tests.harness.aging import put_rows
+from fault_tests.harness.deployment import disconnect_device, start_proxied_device, start_proxied_hubs
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.scenario import run_scenario
+from fault_tests.harness.volume import flip_bit
+from fault_tests.harness.waiting import CONNECTION_ERRORS, poll_until, wait_until
 
 
 def check_damage(root):
-    (hub,) = start_hubs(root)
-    device = start_device(root, "tablet", [hub])
-    device.put_value("early", query="wait=confirmed")
+    (hub,) = start_proxied_hubs(root)
+    device = start_proxied_device(root, "tablet", [hub])
+    device.send_value("early", wait="confirmed")
     (history_path,) = (device.data_directory / "history").glob("*.active")
     start_offset = history_path.stat().st_size
-    receipts = [device.put_rows("damaged", 500, 1000)]
+    receipts = [put_rows(device, "damaged", 500, value_bytes=1000)]
     wal_paths = list((device.data_directory / "wal").glob("*.wal"))
     for batch_index in range(40):
-        device.put_rows(f"late/{batch_index}", 500, 1000)
+        put_rows(device, f"late/{batch_index}", 500, value_bytes=1000)
         if not any(path.exists() for path in wal_paths):
             break
         time.sleep(0.3)
     else:
         raise RuntimeError("the device has not compacted its write-ahead log")
     disconnect_device(device)
-    receipts.append(device.put_value("unconfirmed")[1])
+    receipts.append(device.send_value("unconfirmed")[1])
     device.stop_process()
     if not IS_CONTROL:
         flip_bit(history_path, start_offset + 20_000)
@@ -43,11 +51,15 @@ def check_damage(root):
         code, body = device.send_request("GET", f"/v1/operations/{receipt['id']}")
         if code != 200 and body["error"]["code"] != "catching_up":
             return [f"the device answers {code} for its saved write {receipt['id']}: {body}"]
-    device.put_value("new")
+    device.send_value("new")
     device.set_connected(True)
     for key in ("unconfirmed", "new"):
         wait_until(lambda key=key: hub.send_request("GET", f"/v1/kv/{key}")[0] == 200, f"{key} on the hub")
-    wait_until(lambda: device.list_items("/v1/kv?prefix=late/0"), "the later checkpoints on the device")
+    wait_until(
+        lambda: device.list_items("/v1/kv?prefix=late/0", limit=10000),
+        "the later checkpoints on the device",
+        ignore=CONNECTION_ERRORS,
+    )
     return []
 
 

@@ -4,13 +4,20 @@ A new device starts without a link, so it has no genesis record yet. Its write-a
 it restarts. Its status advises `kumo storage acknowledge-loss`. With --control, nothing is damaged.
 """
 
-from fault_tests.harness.upgrades_support import *
+import os
+import signal
+import time
+
+from fault_tests.harness.fleet import run_fleet_scenario
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.proxy import Proxy
+from fault_tests.harness.scenario import check_condition
 
 
 def run_test(fleet):
     hub, device = fleet.hub, fleet.create_node("tablet")
-    device.proxy = Proxy(hub.peer_port)
-    device.initialize("--database", hub.database_id, "--peer", f"hub={device.proxy.address}")
+    device.proxy = Proxy(hub.peer_port, is_open=False)
+    device.initialize(hub, "--peer", f"hub={device.proxy.address}")
     hub.run_command("member", "add", device.public_key, "--name", "tablet", "--role=writer")
     device.start_process()
     time.sleep(2)
@@ -24,7 +31,7 @@ def run_test(fleet):
     time.sleep(3)
     log = (fleet.root / "tablet.log").read_text()
     print(log[-500:])
-    fleet.check_condition(device.process.poll() is None, f"the process has the exit code {device.process.poll()}")
+    check_condition(device.process.poll() is None, f"the process has the exit code {device.process.poll()}")
 
 
-run_scenario(run_test)
+run_fleet_scenario(run_test)

@@ -4,19 +4,27 @@ One bit flips in the inode of `data/has-synced-end`, on ext4. With --control, th
 volume instead. It needs root, for a loop device.
 """
 
-from fault_tests.harness.disks_support import *
+import shutil
+
+from fault_tests.harness.aging import put_rows
+from fault_tests.harness.deployment import disconnect_device, start_proxied_hubs
+from fault_tests.harness.node import Node
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.scenario import run_scenario
+from fault_tests.harness.volume import Volume
+from fault_tests.harness.waiting import wait_until
 
 
 def check_damage(root):
-    (hub,) = start_hubs(root)
+    (hub,) = start_proxied_hubs(root)
     volume = Volume(root / "volume", 64, "ext4") if IS_CONTROL else None
-    device = Node(root, "tablet", volume).initialize_directory(hub).add_peers(hub)
+    device = Node(root, "tablet", volume=volume, uses_quic=False).initialize(hub).add_peers(hub)
     if not IS_CONTROL:
         shutil.rmtree(device.data_directory, ignore_errors=True)
         volume = Volume(device.data_directory, 64, "ext4")
     hub.add_member(device, "writer")
     disconnect_device(device.start_process().wait_until_ready())
-    receipt = device.put_rows("own", 10, query="")
+    receipt = put_rows(device, "own", 10, wait=None)
     device.stop_process()
     path = device.data_directory / "has-synced-end"
     volume.flip_inode_bit(path)

@@ -4,21 +4,26 @@ For each of four files, an offline device saves ten writes and stops. One bit fl
 and `open` return EBADMSG. With --control, the bit flips in the file's content. It needs root, for a loop device.
 """
 
-from fault_tests.harness.disks_support import *
+from fault_tests.harness.aging import put_rows
+from fault_tests.harness.deployment import disconnect_device, start_proxied_device, start_proxied_hubs
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.scenario import run_scenario
+from fault_tests.harness.volume import Volume, flip_bit
+from fault_tests.harness.waiting import poll_until
 
 PATTERNS = ["overlay/current", "history/*.sealed", "wal/*.wal", "integrity/synced-end"]
 
 
 def check_damage(root):
-    (hub,) = start_hubs(root)
-    hub.put_rows("row", 8000, 1000, batch_size=500)
+    (hub,) = start_proxied_hubs(root)
+    put_rows(hub, "row", 8000, value_bytes=1000, batch_size=500)
     violations = []
     for index, pattern in enumerate(PATTERNS):
-        device = start_device(root, f"tablet-{index}", [hub], Volume(root / f"volume-{index}", 64, "ext4"))
+        device = start_proxied_device(root, f"tablet-{index}", [hub], Volume(root / f"volume-{index}", 64, "ext4"))
         for _ in range(2):
-            device.wait_for_confirmed_length(hub.put_rows("row", 10)["position"] + 1)
+            device.wait_for_confirmed_length(put_rows(hub, "row", 10)["position"] + 1)
         disconnect_device(device)
-        receipt = device.put_rows(f"own-{index}", 10, query="")
+        receipt = put_rows(device, f"own-{index}", 10, wait=None)
         device.stop_process()
         path = min(device.data_directory.glob(pattern))
         flip_bit(path, path.stat().st_size // 2) if IS_CONTROL else device.volume.flip_inode_bit(path)

@@ -3,14 +3,19 @@
 A hub restarts in a working directory that has been deleted. With --control, that directory exists.
 """
 
-from fault_tests.harness.disks_support import *
+import os
+
+from fault_tests.harness.deployment import start_proxied_hubs
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.scenario import run_scenario
+from fault_tests.harness.waiting import wait_until
 
 
 def check_restart(root):
     working_directory = root / "release"
     working_directory.mkdir()
     os.chdir(working_directory)
-    (hub,) = start_hubs(root)
+    (hub,) = start_proxied_hubs(root)
     hub.stop_process()
     if not IS_CONTROL:
         working_directory.rmdir()

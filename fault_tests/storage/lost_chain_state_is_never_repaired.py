@@ -4,19 +4,24 @@ A device is removed while it is offline. One bit flips in the chain state that s
 only hub, which loses no checkpoint. The device then uploads a write. With --control, no bit flips.
 """
 
-from fault_tests.harness.disks_support import *
+from fault_tests.harness.aging import put_rows
+from fault_tests.harness.deployment import disconnect_device, start_proxied_device, start_proxied_hubs
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.scenario import run_scenario
+from fault_tests.harness.volume import flip_bit
+from fault_tests.harness.waiting import poll_until, wait_until
 
 STATE_PAYLOAD_OFFSET = 40
 
 
 def check_receipt(root):
-    (hub,) = start_hubs(root)
-    device = start_device(root, "tablet", [hub])
+    (hub,) = start_proxied_hubs(root)
+    device = start_proxied_device(root, "tablet", [hub])
     disconnect_device(device)
-    entry_id = device.put_value("late")[1]["id"]
+    entry_id = device.send_value("late")[1]["id"]
     if (response := hub.send_request("DELETE", "/v1/members/tablet"))[0] != 200:
         raise RuntimeError(f"the removal returned {response}")
-    hub.put_rows("row", 8000, 1000, batch_size=500)
+    put_rows(hub, "row", 8000, value_bytes=1000, batch_size=500)
     (path,) = wait_until(lambda: list(hub.data_directory.glob(f"history/{0:016x}-*.sealed")), "a sealed history file")
     hub.stop_process()
     if not IS_CONTROL:

@@ -4,14 +4,21 @@ An offline device saves 200 writes and stops. One sector of the mirror's frames 
 write-ahead log does.
 """
 
-from fault_tests.harness.disks_support import *
+import json
+import os
+
+from fault_tests.harness.aging import put_rows
+from fault_tests.harness.deployment import disconnect_device, start_proxied_device, start_proxied_hubs
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.scenario import run_scenario
+from fault_tests.harness.waiting import poll_until
 
 
 def check_status(root):
-    (hub,) = start_hubs(root)
-    device = start_device(root, "tablet", [hub])
+    (hub,) = start_proxied_hubs(root)
+    device = start_proxied_device(root, "tablet", [hub])
     disconnect_device(device)
-    device.put_rows("offline", 200, query="", batch_size=1)
+    put_rows(device, "offline", 200, wait=None, batch_size=1)
     device.stop_process()
     path = device.data_directory / (f"wal/{0:016x}.wal" if IS_CONTROL else "integrity/synced-end")
     with open(path, "r+b") as file:

@@ -4,10 +4,16 @@ Each round restarts the hub after one kind of damage, imports the bundles of sam
 """
 
 import hashlib
+import os
 import random
-import sys
+import shutil
+import time
 
-from fault_tests.harness.fleet_support import *
+from fault_tests.harness import signing
+from fault_tests.harness.aging import LARGE_VALUE_BYTES, shorten_generations, write_filler_entries
+from fault_tests.harness.mesh import run_mesh_scenario
+from fault_tests.harness.signing import encode_varint, sign_first_run
+from fault_tests.harness.waiting import poll_until
 
 GROUP_ORDER = 2**252 + 27742317777372353535851937790883648493
 
@@ -41,24 +47,24 @@ DAMAGE_KINDS = {
 def check_damage(cluster):
     hub, tablet = cluster.create_node("hub"), cluster.create_node("tablet")
     cluster.start_database(hub, {tablet: ("writer",)})
-    tablet.stop_process(signal.SIGTERM)
+    tablet.stop_process()
     shorten_generations(hub, 100)
-    sys.modules["fault_tests.harness.aged_support"].sign_ed25519 = sign_with_base_point
+    signing.sign_ed25519 = sign_with_base_point
     bundles, violations = {}, []
     for index in range(1, 4700):
         entry = encode_varint(int(time.time()) * 2000) + bytes([0, 0, 5])
         entry_id, bundles[entry_id] = sign_first_run(hub, index.to_bytes(16), entry)
         hub.import_bundle(bundles[entry_id])
         if index % 100 == 0:
-            wait_until_confirmed(hub, entry_id)
-    wait_until_confirmed(hub, entry_id)
+            hub.wait_until_confirmed(entry_id)
+    hub.wait_until_confirmed(entry_id)
     directory = hub.directory / "data/retired-logs"
     for name, damage_files in DAMAGE_KINDS.items():
         for _ in range(8):
             if list(directory.glob("*.mirror")):
                 break
             write_filler_entries(hub, 70000, LARGE_VALUE_BYTES)
-        hub.stop_process(signal.SIGTERM)
+        hub.stop_process()
         mirror = max(directory.glob("*.mirror"), key=lambda path: path.stat().st_size)
         damage_files(mirror.with_suffix(""), mirror)
         hub.start_process()
@@ -67,12 +73,16 @@ def check_damage(cluster):
         for entry_id in random.sample(list(bundles), 600):
             hub.import_bundle(bundles[entry_id])
             # A hub that recomputes old outcomes answers `catching_up`.
-            receipt = poll_until(lambda: "position" in (body := hub.get_receipt(entry_id)) and body, 90)
+            receipt = poll_until(lambda: "position" in (body := hub.find_receipt(entry_id)) and body, 90)
             if not receipt or receipt["position"] >= 5000:
                 violations.append(f"{name}: {receipt}")
                 break
-        print(name, hub.put_value("end", 20000), sorted(path.stat().st_size for path in directory.glob("*")))
+        print(
+            name,
+            hub.send_value("end", wait="confirmed", timeout_ms=20000)[1],
+            sorted(path.stat().st_size for path in directory.glob("*")),
+        )
     return violations
 
 
-run_scenario(check_damage)
+run_mesh_scenario(check_damage)

@@ -4,10 +4,21 @@ Each round kills hubs to cause elections, flips a bit in the history of the owne
 With --device, the tablet is damaged instead. With --control, no bit is flipped.
 """
 
+import os
 import random
+import signal
 import sys
+import time
 
-from fault_tests.harness.operators_support import *
+from fault_tests.harness.aging import add_checkpoints, put_rows
+from fault_tests.harness.damage import find_checkpoint_offset
+from fault_tests.harness.deployment import start_proxied_device, start_proxied_hubs, wait_for_automatic_writes
+from fault_tests.harness.escrow import grant_share
+from fault_tests.harness.operations import build_movement
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.scenario import run_scenario
+from fault_tests.harness.volume import flip_bit
+from fault_tests.harness.waiting import poll_until
 
 SEED = int(os.environ.get("SEED", "1"))
 DURATION_SECONDS = int(os.environ.get("DURATION_SECONDS", "200"))
@@ -22,10 +33,10 @@ def restart_hubs(generator, hubs, device):
 
 def check_damage(root):
     generator = random.Random(SEED)
-    hubs = start_hubs(root, 3)
-    device = start_device(root, "tablet", hubs, site="north")
-    write_confirmed(hubs[0], {"type": "member.set_sites", "member": device.name, "sites": ["north"]})
-    write_confirmed(hubs[0], {"type": "site.set", "site": "north", "escrow_owner": hubs[0].name})
+    hubs = start_proxied_hubs(root, 3)
+    device = start_proxied_device(root, "tablet", hubs, site="north")
+    hubs[0].confirm_operations({"type": "member.set_sites", "member": device.name, "sites": ["north"]})
+    hubs[0].confirm_operations({"type": "site.set", "site": "north", "escrow_owner": hubs[0].name})
     grant_share(hubs[0], device)
     deadline = time.monotonic() + DURATION_SECONDS
     while time.monotonic() < deadline:
@@ -39,7 +50,7 @@ def check_damage(root):
         for batch_index in range(100):
             if not any(path.exists() for path in wal_paths):
                 break
-            device.put_rows(f"other/{batch_index}", 500, 1000)
+            put_rows(device, f"other/{batch_index}", 500, value_bytes=1000)
         restart_hubs(generator, hubs, device)
         stop_signal = generator.choice([signal.SIGKILL, signal.SIGTERM])
         stop_node = generator.choice([victim.stop_process, victim.reboot_machine])
@@ -58,12 +69,15 @@ def check_damage(root):
         wait_for_automatic_writes(*hubs, device)
         lines = [line[-200:] for line in victim.log_path.read_text()[log_offset:].splitlines() if "checkpoint" in line]
         print(stop_node.__name__, stop_signal, kill_count, is_damaged, lines[:1], flush=True)
-        if not poll_until(lambda: victim.write_operations([build_movement("issue", 1)])[0] == 200, 8):
+        if not poll_until(lambda: victim.send_operations([build_movement("issue", 1)])[0] == 200, 8):
             print(
-                victim.list_items("/v1/stock?view=latest"), victim.describe_status(), victim.read_log_end(25), sep="\n"
+                victim.list_items("/v1/stock?view=latest", limit=10000),
+                victim.describe_status(),
+                victim.read_log_end(25),
+                sep="\n",
             )
-            return [f"{victim.name} refuses an issue: {victim.write_operations([build_movement('issue', 1)])}"]
-        (row,) = hubs[1].list_items("/v1/stock?view=confirmed")
+            return [f"{victim.name} refuses an issue: {victim.send_operations([build_movement('issue', 1)])}"]
+        (row,) = hubs[1].list_items("/v1/stock?view=confirmed", limit=10000)
         if row.get("needs_recount"):
             return [f"the repair of {victim.name} has flagged {row}"]
     return []

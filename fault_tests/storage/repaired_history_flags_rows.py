@@ -6,13 +6,20 @@ before it reaches a peer. With --reboot, its machine reboots between those start
 
 import sys
 
-from fault_tests.harness.operators_support import *
+from fault_tests.harness.aging import add_checkpoints, put_rows
+from fault_tests.harness.damage import find_checkpoint_offset
+from fault_tests.harness.deployment import start_proxied_hubs, start_site_device, wait_for_automatic_writes
+from fault_tests.harness.escrow import grant_share
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.scenario import run_scenario
+from fault_tests.harness.volume import flip_bit
+from fault_tests.harness.waiting import CONNECTION_ERRORS, poll_until
 
 
 def check_damage(root):
-    hub, *other_hubs = hubs = start_hubs(root, 3)
+    hub, *other_hubs = hubs = start_proxied_hubs(root, 3)
     device = start_site_device(root, "tablet", hub)
-    write_confirmed(hub, {"type": "site.set", "site": "north", "escrow_owner": hub.name})
+    hub.confirm_operations({"type": "site.set", "site": "north", "escrow_owner": hub.name})
     grant_share(hub, device)
     wait_for_automatic_writes(*hubs, device)
     history_path = max((hub.data_directory / "history").glob("*.active"))
@@ -22,7 +29,7 @@ def check_damage(root):
     for batch_index in range(100):
         if not any(path.exists() for path in wal_paths):
             break
-        device.put_rows(f"other/{batch_index}", 500, 1000)
+        put_rows(device, f"other/{batch_index}", 500, value_bytes=1000)
     for node in device, *hubs:
         node.stop_process()
     flip_bit(history_path, find_checkpoint_offset(history_path, start_offset))
@@ -32,8 +39,12 @@ def check_damage(root):
     for node in hubs:
         node.start_process()
     wait_for_automatic_writes(hub.wait_until_ready(), *other_hubs)
-    list_flagged_rows = lambda: [row for row in hub.list_items("/v1/stock?view=confirmed") if row.get("needs_recount")]
-    return [f"the repair has flagged {row}" for row in poll_until(list_flagged_rows, 15) or []]
+    list_flagged_rows = lambda: [
+        row for row in hub.list_items("/v1/stock?view=confirmed", limit=10000) if row.get("needs_recount")
+    ]
+    return [
+        f"the repair has flagged {row}" for row in poll_until(list_flagged_rows, 15, ignore=CONNECTION_ERRORS) or []
+    ]
 
 
 run_scenario(check_damage)

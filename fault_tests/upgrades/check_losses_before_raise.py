@@ -6,7 +6,14 @@ The receipt of a is then reversed, or amended with --amend.
 
 import sys
 
-from fault_tests.harness.upgrades_support import *
+from fault_tests.harness.aging import advance_short_periods
+from fault_tests.harness.fleet import run_fleet_scenario
+from fault_tests.harness.operations import build_stock
+from fault_tests.harness.options import OLD_BINARIES
+from fault_tests.harness.scenario import check_condition
+from fault_tests.harness.shipments import ACKNOWLEDGMENT, book_loss
+from fault_tests.harness.upgrades import upgrade_node
+from fault_tests.harness.waiting import wait_until
 
 
 def run_test(fleet):
@@ -18,7 +25,7 @@ def run_test(fleet):
         elif step == "k":
             hub.write_confirmed(ACKNOWLEDGMENT)
         elif step == "p":
-            advance_periods(hub, 2)
+            advance_short_periods(hub, 2)
         else:
             upgrade_node(hub)
             wait_until(lambda: hub.run_command("rules", "upgrade", check=False).returncode == 0, "the raise")
@@ -26,10 +33,8 @@ def run_test(fleet):
     arguments = ["amend", receipts["a"], "--quantity", "20"] if "--amend" in sys.argv else ["reverse", receipts["a"]]
     print(hub.run_command(*arguments, check=False))
     hub.wait_for_confirmation()
-    losses = [row["quantity"] for row in hub.list_items("losses")]
-    fleet.check_condition(
-        losses == [8], f"the losses are {losses}, and the row is {hub.get_stock_row('north', 'rice')}"
-    )
+    losses = [row["quantity"] for row in hub.list_items("/v1/losses")]
+    check_condition(losses == [8], f"the losses are {losses}, and the row is {hub.get_stock_row('north', 'rice')}")
 
 
-run_scenario(run_test, OLD_BINARY)
+run_fleet_scenario(run_test, OLD_BINARIES["0.3.0"])

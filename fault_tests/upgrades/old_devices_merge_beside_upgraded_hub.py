@@ -3,24 +3,23 @@
 With --control, the hub stops instead.
 """
 
-import os
-import signal
-
-from fault_tests.harness.aged_support import BINARY, IS_CONTROL, poll_until, run_scenario
+from fault_tests.harness.mesh import run_mesh_scenario
+from fault_tests.harness.options import BINARY, IS_CONTROL, OLD_BINARIES
+from fault_tests.harness.waiting import poll_until
 
 
 def check_merge(cluster):
     hub = cluster.create_node("hub-0")
     tablets = [cluster.create_node(f"tablet-{index}", site) for index, site in enumerate(["north"] * 3 + ["south"])]
     for node in cluster.nodes:
-        node.binary = os.environ["KUMO_BINARY_76CF9550"]
+        node.binary = OLD_BINARIES["0.2.0"]
     cluster.start_database(hub, {tablet: ("writer",) for tablet in tablets})
-    hub.stop_process(signal.SIGTERM)
+    hub.stop_process()
     if not IS_CONTROL:
         hub.binary = BINARY
         hub.start_process()
     for tablet in tablets:
-        tablet.stop_process(signal.SIGTERM)
+        tablet.stop_process()
     for tablet in tablets:
         tablet.start_process()
     for tablet in tablets:
@@ -38,4 +37,4 @@ def check_merge(cluster):
     return list_missing_values()
 
 
-run_scenario(check_merge)
+run_mesh_scenario(check_merge)

@@ -18,9 +18,13 @@ import time
 import uuid
 from pathlib import Path
 
+from fault_tests.harness.cluster import Cluster, list_items_or_error
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.scenario import run_scenario
+from fault_tests.harness.waiting import CONNECTION_ERRORS, wait_until
+
 sys.dont_write_bytecode = True
 
-from fault_tests.promise_check.record_support import Cluster, run_scenario, wait_until
 
 SITES, ITEMS, LOTS = ("camp-00", "camp-01", "depot"), ("rice", "insulin", "soap"), ("", "", "a")
 LISTS = [
@@ -59,7 +63,7 @@ class Run:
         self.failures.append(text)
 
     def choose_item(self, node, route):
-        items = node.get_json(f"/v1/{route}").get("items")
+        items = node.get_body(f"/v1/{route}").get("items")
         return random.choice(items) if items else None
 
     def generate_operation(self, node, is_nested=False):
@@ -204,7 +208,7 @@ class Run:
         ]
 
         def read_digests():
-            return [node.get_json("/v1/digest") for node in nodes]
+            return [node.get_body("/v1/digest") for node in nodes]
 
         def read_equal_lists():
             digests = read_digests()
@@ -212,16 +216,16 @@ class Run:
                 all(digest == digests[0] for digest in digests)
                 and digests[0]["length"] == digests[0]["confirmed_length"]
             ):
-                lists = [{path: node.list_items(f"/v1/{path}") for path in LISTS} for node in nodes]
+                lists = [{path: list_items_or_error(node, f"/v1/{path}") for path in LISTS} for node in nodes]
                 return digests == read_digests() and lists
 
         try:
-            lists = wait_until(read_equal_lists, "equal digests", 60, 0.2)
+            lists = wait_until(read_equal_lists, "equal digests", 60, 0.2, ignore=CONNECTION_ERRORS)
         except TimeoutError:
             for node, digest in zip(nodes, read_digests()):
                 print(node.name, node in self.upgraded_nodes, digest, node.get_status()["problems"])
             self.report_failure("the nodes do not converge")
-            lists = [{path: node.list_items(f"/v1/{path}") for path in LISTS} for node in nodes]
+            lists = [{path: list_items_or_error(node, f"/v1/{path}") for path in LISTS} for node in nodes]
         for node, own_lists in zip(nodes, lists):
             for path in LISTS:
                 # The releases word messages and the `goods` of a conflict differently.
@@ -245,7 +249,7 @@ class Run:
 
     def read_history(self, node):
         entries = []
-        while items := node.get_json(f"/v1/history?view=confirmed&from={len(entries)}&limit=10000").get("items"):
+        while items := node.get_body(f"/v1/history?view=confirmed&from={len(entries)}&limit=10000").get("items"):
             entries += items
         return entries
 
@@ -262,7 +266,7 @@ class Run:
             if len(self.failures) > 5:
                 raise TooManyFailuresError
         print(
-            label, len(self.outcomes), self.hub.get_json("/v1/periods").get("period"), dict(self.statuses), flush=True
+            label, len(self.outcomes), self.hub.get_body("/v1/periods").get("period"), dict(self.statuses), flush=True
         )
 
     def raise_rules(self):
@@ -294,12 +298,14 @@ class Run:
         for node in self.cluster.nodes:
             if problems := node.get_status()["problems"]:
                 print("note:", node.name, problems)
-            for line in re.findall(r".*(?:ERROR|panicked).*", self.cluster.read_log(node))[:3]:
+            for line in re.findall(r".*(?:ERROR|panicked).*", node.read_log())[:3]:
                 self.report_failure(f"{node.name} logs {line}")
         for site in SITES:
             for item in ITEMS:
-                cards = [node.list_items(f"/v1/stock-card?site={site}&item={item}") for node in self.cluster.nodes]
-                rows = self.hub.list_items(f"/v1/stock?site={site}&item={item}")
+                cards = [
+                    list_items_or_error(node, f"/v1/stock-card?site={site}&item={item}") for node in self.cluster.nodes
+                ]
+                rows = list_items_or_error(self.hub, f"/v1/stock?site={site}&item={item}")
                 if isinstance(cards[0], dict):
                     self.report_failure(f"the card of {item} at {site} fails with {cards[0]}")
                 elif cards[0] and cards[0][-1]["balance"] != sum(row["quantity"] for row in rows):
@@ -343,11 +349,11 @@ def run_phases(run, cluster, rules_version):
     run.check_final_state()
 
 
-def run_fleet(root, is_control):
+def run_fleet(root):
     seed, rules_version = get_option("seed", random.randrange(10**6)), get_option("rules", 5)
     random.seed(seed)
     print("seed", seed)
-    old_binary = os.environ["KUMO_BINARY" if is_control else "KUMO_BINARY_2DEE6307"]
+    old_binary = os.environ["KUMO_BINARY" if IS_CONTROL else "KUMO_BINARY_2DEE6307"]
     options = ("--node-binary", old_binary, "--rules-version", str(rules_version), "--links", "lan")
     with Cluster(root, 3, 2, 6, *options, "--period-entries", str(get_option("period", 250))) as cluster:
         run = Run(cluster)

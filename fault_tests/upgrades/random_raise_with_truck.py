@@ -5,8 +5,23 @@ outcome, and no quantity without a flag. With --automatic, the test waits for th
 """
 
 import argparse
+import os
+import random
+import time
 
-from fault_tests.harness.operators_support import *
+from fault_tests.harness.deployment import (
+    disconnect_device,
+    start_proxied_device,
+    start_proxied_hubs,
+    wait_for_automatic_writes,
+)
+from fault_tests.harness.node import Node
+from fault_tests.harness.operations import build_movement
+from fault_tests.harness.options import BINARY
+from fault_tests.harness.scenario import run_scenario
+from fault_tests.harness.upgrades import raise_to_rules_6
+from fault_tests.harness.waiting import poll_until
+from fault_tests.harness.workload import Workload, compare_views, list_unflagged_changes, read_view
 
 parser = argparse.ArgumentParser()
 parser.add_argument("--seed", type=int, default=1)
@@ -21,15 +36,15 @@ def check_raise(root):
     workload = Workload(
         random.Random(OPTIONS.seed), ["insulin", *(f"item-{index}" for index in range(OPTIONS.seed % 9))]
     )
-    use_binary(os.environ[OPTIONS.release])
-    hubs = start_hubs(root, 3 if OPTIONS.automatic else 1)
+    Node.default_binary = os.environ[OPTIONS.release]
+    hubs = start_proxied_hubs(root, 3 if OPTIONS.automatic else 1)
     hub = hubs[0]
-    truck, tablet = (start_device(root, name, hubs, site="north") for name in ("truck", "tablet"))
+    truck, tablet = (start_proxied_device(root, name, hubs, site="north") for name in ("truck", "tablet"))
     if OPTIONS.protected:
-        write_confirmed(hub, {"type": "item.set", "item": "insulin", "protected": True})
-        write_confirmed(hub, *({"type": "item.set", "item": item} for item in workload.items[1:]))
-        write_confirmed(hub, build_movement("receive", 900))
-    workload.write_random(truck, ["north"], 80, "wait=confirmed")
+        hub.confirm_operations({"type": "item.set", "item": "insulin", "protected": True})
+        hub.confirm_operations(*({"type": "item.set", "item": item} for item in workload.items[1:]))
+        hub.confirm_operations(build_movement("receive", 900))
+    workload.write_random(truck, ["north"], 80, "confirmed")
     wait_for_automatic_writes(*hubs, truck, tablet)
     for node in [*hubs, tablet, *([] if OPTIONS.old_truck else [truck])]:
         node.stop_process().binary = BINARY
@@ -44,7 +59,7 @@ def check_raise(root):
         print(hub.describe_status())
         if bool(is_raised) == OPTIONS.old_truck:
             return [f"{is_raised=} with {OPTIONS.old_truck=}"]
-    raise_rules(hub)
+    raise_to_rules_6(hub)
     wait_for_automatic_writes(*hubs, tablet)
     truck.stop_process().binary = BINARY
     truck.set_connected(True)

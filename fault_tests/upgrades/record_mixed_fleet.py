@@ -14,12 +14,13 @@ import asyncio
 import random
 import sys
 
+from fault_tests.harness.signing import generate_public_key
+
 sys.dont_write_bytecode = True
 
 from fault_tests.promise_check import record_load, run_record
 from fault_tests.promise_check.record_load import get_time, sleep_while_running
 from fault_tests.promise_check.record_operator import Operator
-from fault_tests.promise_check.record_support import generate_public_key
 
 OWN_ARGUMENTS = [text for text in sys.argv if text.startswith(("--schedule=", "--kill-leader", "--idle-members"))]
 SCHEDULE = next((text.split("=")[1] for text in OWN_ARGUMENTS if "=" in text), "long-mix")

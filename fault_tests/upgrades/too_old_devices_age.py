@@ -4,12 +4,20 @@ Each device must then write offline, keep its receipts and idempotency keys, and
 `--control` upgrades the devices before the raise. Exit codes: 0 if all holds, 1 on a violation, 2 for a setup error.
 """
 
-from fault_tests.harness.upgrades_support import *
+import os
+import time
+
+from fault_tests.harness.fleet import run_fleet_scenario
+from fault_tests.harness.operations import build_stock
+from fault_tests.harness.options import BINARY, IS_CONTROL, OLD_BINARIES
+from fault_tests.harness.scenario import check_condition
+from fault_tests.harness.upgrades import upgrade_node
+from fault_tests.harness.waiting import RequestError, poll_until
 
 
 def write_keyed(node, key):
     try:
-        return node.send_request(
+        return node.call_api(
             "POST", "/v1/operations?timeout_ms=20000", build_stock("receive", "north", key, 1), {"Idempotency-Key": key}
         )
     except RequestError as error:
@@ -18,7 +26,7 @@ def write_keyed(node, key):
 
 def write_load(hub, count):
     for start in range(0, count, 10000):
-        hub.write_lines(
+        hub.write_operations(
             [{"type": "kv.put", "key": f"k{index % 50}", "value": os.urandom(8).hex()} for index in range(10000)]
         )
         hub.wait_for_confirmation()
@@ -32,7 +40,9 @@ def print_status(node):
 
 def run_fleet(fleet):
     hub, create_node = fleet.hub, fleet.create_node
-    fleet.create_node = lambda name: create_node(name, BINARY if IS_CONTROL or name.startswith("new") else OLD_BINARY)
+    fleet.create_node = lambda name, _=None: create_node(
+        name, BINARY if IS_CONTROL or name.startswith("new") else OLD_BINARIES["0.3.0"]
+    )
     online, truck, late_truck = map(fleet.add_device, ("online", "truck", "late-truck"))
     upgrade_node(hub)
     followers = [fleet.add_device(f"new-behind-{relay.name}", relay=relay) for relay in (online, truck)]
@@ -42,7 +52,7 @@ def run_fleet(fleet):
     fleet.disconnect(truck, late_truck)
     receipts |= {(node, f"{node.name}-2"): write_keyed(node, f"{node.name}-2") for node in devices}
     hub.run_command("rules", "upgrade")
-    hub.send_request("PUT", "/v1/periods", {"period_entries": 50000})
+    hub.call_api("PUT", "/v1/periods", {"period_entries": 50000})
     write_load(hub, 140000)
     receipts |= {(node, f"{node.name}-3"): write_keyed(node, f"{node.name}-3") for node in devices}
     truck.proxy.is_open = True
@@ -54,25 +64,25 @@ def run_fleet(fleet):
         print_status(node)
     for node in followers:
         is_equal = poll_until(lambda node=node: node.get_json("/v1/digest") == hub.get_json("/v1/digest"), 60)
-        fleet.check_condition(is_equal, f"{node.name} follows the hub through its old relay")
+        check_condition(is_equal, f"{node.name} follows the hub through its old relay")
     receipts = {key: receipt for key, receipt in receipts.items() if "id" in receipt}
     for (node, key), receipt in receipts.items():
-        fleet.check_condition(hub.get_stock_row("north", key)["quantity"] == 1, f"the hub has {key}")
+        check_condition(hub.get_stock_row("north", key)["quantity"] == 1, f"the hub has {key}")
     fleet.disconnect(*devices)
     for node in devices[:3]:
         upgrade_node(node)
         receipt = write_keyed(node, f"{node.name}-4")
-        fleet.check_condition("id" in receipt, f"{node.name} writes offline after its upgrade: {receipt}")
+        check_condition("id" in receipt, f"{node.name} writes offline after its upgrade: {receipt}")
         print_status(node)
     for (node, key), receipt in receipts.items():
         print("offline retry", key, write_keyed(node, key))
     fleet.connect(*devices)
     for (node, key), receipt in receipts.items():
         retry = write_keyed(node, key)
-        fleet.check_condition(retry.get("id") == receipt["id"], f"the retry of {key} returns its receipt: {retry}")
-        fleet.check_condition(hub.get_stock_row("north", key)["quantity"] == 1, f"{key} counts once")
+        check_condition(retry.get("id") == receipt["id"], f"the retry of {key} returns its receipt: {retry}")
+        check_condition(hub.get_stock_row("north", key)["quantity"] == 1, f"{key} counts once")
     for node in (hub, *devices):
         print_status(node)
 
 
-run_scenario(run_fleet, OLD_BINARY)
+run_fleet_scenario(run_fleet, OLD_BINARIES["0.3.0"])

@@ -4,7 +4,11 @@ Release 0.3.0 created the database, which now has rules 6. A receipt of 50 is mi
 amends it. With --control, this release created the database.
 """
 
-from fault_tests.harness.fleet_support import *
+from fault_tests.harness.aging import start_device_from_snapshot
+from fault_tests.harness.mesh import run_mesh_scenario
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.shipments import deliver_rice
+from fault_tests.harness.upgrades import start_old_database, upgrade_database
 
 
 def check_amendment(cluster):
@@ -25,4 +29,4 @@ def check_amendment(cluster):
     return [f"the amendment succeeds on the hub, and fails on a tablet with a quorum: {result.stderr.strip()}"]
 
 
-run_scenario(check_amendment)
+run_mesh_scenario(check_amendment)

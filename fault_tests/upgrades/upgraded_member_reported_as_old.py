@@ -4,27 +4,27 @@ A hub and the four tablets of one camp are upgraded from 0.2.0, one at a time an
 With --control, all nodes stop before the first is upgraded.
 """
 
-import os
-import signal
 import time
 
-from fault_tests.harness.core_support import BINARY, IS_CONTROL, poll_until, run_scenario
+from fault_tests.harness.mesh import run_mesh_scenario
+from fault_tests.harness.options import BINARY, IS_CONTROL, OLD_BINARIES
+from fault_tests.harness.waiting import poll_until
 
 
 def check_status(cluster):
     hub, tablets = cluster.create_node("hub-0"), [cluster.create_node(f"tablet-{index}", "north") for index in range(4)]
     for node in cluster.nodes:
-        node.binary = os.environ["KUMO_BINARY_76CF9550"]
+        node.binary = OLD_BINARIES["0.2.0"]
     cluster.start_database(hub, {tablet: ("writer",) for tablet in tablets})
     for node in cluster.nodes if IS_CONTROL else []:
-        node.stop_process(signal.SIGTERM)
+        node.stop_process()
     for node in cluster.nodes:
-        node.stop_process(signal.SIGTERM)
+        node.stop_process()
         node.binary = BINARY
         node.start_process()
         time.sleep(6)
     for tablet in tablets:
-        if tablet.put_value("upgraded", 20000)["status"] != "confirmed":
+        if tablet.send_value("upgraded", wait="confirmed", timeout_ms=20000)[1]["status"] != "confirmed":
             raise RuntimeError(f"the write of the upgraded {tablet} is not confirmed")
 
     def list_false_problems():
@@ -36,7 +36,7 @@ def check_status(cluster):
         ] + [
             f"{node}: /v1/fleet has needs_upgrade for {item['name']}"
             for node in cluster.nodes
-            for item in node.get_json("/v1/fleet").get("items", [])
+            for item in node.get_body("/v1/fleet").get("items", [])
             if item["needs_upgrade"]
         ]
 
@@ -44,4 +44,4 @@ def check_status(cluster):
     return list_false_problems()
 
 
-run_scenario(check_status)
+run_mesh_scenario(check_status)
