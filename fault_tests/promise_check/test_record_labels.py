@@ -138,7 +138,7 @@ class RequestedOperationTest(unittest.TestCase):
 class ConnectionTest(unittest.IsolatedAsyncioTestCase):
     async def test_request_uses_no_connection_that_was_closed_while_the_event_loop_was_blocked(self):
         with socket.create_server(("127.0.0.1", 0)) as server:
-            node = types.SimpleNamespace(name=NODE, host="127.0.0.1", port=server.getsockname()[1], token="")
+            node = types.SimpleNamespace(name=NODE, host="127.0.0.1", api_port=server.getsockname()[1], token="")
             connection = Connection(node)
             await connection.write_requests([])
             first_writer, (peer, _) = connection.writer, server.accept()
