@@ -12,7 +12,7 @@ use kumo_documents::report::{self, REPORT_COLUMNS, ReportLine};
 use kumo_ledger::audit::{
     CardLine, CardSearch, LotOutflows, LotSearch, MovementItem, PeriodSearch, TargetSearch,
 };
-use kumo_ledger::names::clean_name;
+use kumo_ledger::names::{clean_name, fold_lot};
 use kumo_ledger::query::{self, HandoffItem, PageRequest, StockItem};
 use kumo_node::{Node, NodeError};
 use kumo_view::{HistorySearch, ViewError, ViewReader};
@@ -185,6 +185,8 @@ pub async fn get_site_report(
 }
 
 /// Lists where a lot is, and who got it.
+///
+/// It includes the lots that differ only in letter case, punctuation or leading zeros.
 #[utoipa::path(get, path = "/v1/reports/recall", params(RecallQuery, ReadQuery),
     responses((status = 200, description = "The report", body = inline(WithLengths<Recall>))))]
 pub async fn get_recall(
@@ -220,13 +222,14 @@ fn locate_lot(
 ) -> ApiResult<(Recall, BTreeSet<(String, String)>)> {
     let (mut recall, mut spellings) = (Recall::default(), BTreeSet::new());
     let (clean_item, clean_lot) = (clean_name(&route.item), clean_name(&route.lot));
+    let folded_lot = fold_lot(&clean_lot);
     for item in BTreeSet::from([&*route.item, &*clean_item]) {
         let mut stock =
             collect_items(|request| query::list_stock(rows, None, Some(item), request))?;
         let mut in_transit =
             collect_items(|request| query::filter_handoffs(rows, None, Some(item), request))?;
-        stock.retain(|row| clean_name(&row.lot) == clean_lot);
-        in_transit.retain(|row| clean_name(&row.lot) == clean_lot);
+        stock.retain(|row| fold_lot(&row.lot) == folded_lot);
+        in_transit.retain(|row| fold_lot(&row.lot) == folded_lot);
         let lots = (stock.iter().map(|row| &*row.lot))
             .chain(in_transit.iter().map(|row| &*row.lot))
             .chain([&*route.lot, &*clean_lot]);

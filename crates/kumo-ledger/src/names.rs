@@ -57,6 +57,18 @@ pub fn compute_import_marker(names: [&str; 3]) -> String {
     )
 }
 
+/// Returns what all spellings of `lot` share: its letters and digits in lower case, without leading zeros.
+pub fn fold_lot(lot: &str) -> String {
+    let letters = lot.chars().filter(|letter| letter.is_alphanumeric());
+    let folded = String::from_iter(
+        (letters.skip_while(|&letter| letter == '0')).flat_map(char::to_lowercase),
+    );
+    match folded.is_empty() {
+        true => clean_name(lot).into_owned(),
+        false => folded,
+    }
+}
+
 /// Whether `name` is a shipment code, or ends with a UUID.
 pub fn names_one_trip(name: &[u8]) -> bool {
     crate::rows::is_unique_name(name) || ShipmentCode::parse(name).is_some()

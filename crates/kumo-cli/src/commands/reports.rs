@@ -199,13 +199,20 @@ pub async fn print_recall(
     let mut recall = client
         .fetch_object(request, |recall| recall["stock"].is_array())
         .await?;
+    // A hold under another spelling of the lot also stops its stock.
+    let is_held = is_held
+        || (get_rows(&recall, "stock").iter()).any(|row| row["lot"] == *lot && row["held"] == true);
     recall["held"] = is_held.into();
     let sections: [(_, _, &[&str]); 3] = [
-        ("In stock", "stock", &["site", "quantity", "reserved"]),
+        (
+            "In stock",
+            "stock",
+            &["site", "lot", "quantity", "reserved"],
+        ),
         (
             "In transit",
             "in_transit",
-            &["handoff", "from", "to", "quantity"],
+            &["handoff", "from", "to", "lot", "quantity"],
         ),
         (
             "Issued or sent",
@@ -213,6 +220,7 @@ pub async fn print_recall(
             &[
                 "time",
                 "site",
+                "lot",
                 "change",
                 "other_site",
                 "writer",

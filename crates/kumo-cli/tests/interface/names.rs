@@ -138,3 +138,24 @@ fn a_recall_includes_each_spelling_that_the_first_release_stored() {
         );
     }
 }
+
+#[test]
+fn a_recall_and_its_hold_include_the_other_spellings_of_a_lot() {
+    let hub = TestNode::start_founder();
+    for lot in ["AB-17", "ab17", "Ab 17", "AB-18"] {
+        hub.write(with_lot(build_receive("east", "saline", 5), lot));
+    }
+    hub.write(with_lot(build_issue("east", "saline", 1), "AB-17"));
+    hub.write(with_lot(build_issue("east", "saline", 5), "ab17"));
+    let recall = hub.run_json(&["recall", "--item", "saline", "--lot", "AB-17", "--hold"]);
+    let list_fields =
+        |list: &str, name| crate::audit::list_fields(recall[list].as_array().unwrap(), name);
+    assert_eq!(list_fields("outflows", "lot"), json!(["AB-17", "ab17"]));
+    assert_eq!(list_fields("stock", "lot"), json!(["AB-17", "Ab 17"]));
+    assert_eq!(list_fields("stock", "held"), json!([true, true]));
+    let response = hub.post(
+        "/v1/operations",
+        &with_lot(build_issue("east", "saline", 1), "Ab 17"),
+    );
+    response.assert_error(409, "lot_held", "spelled");
+}

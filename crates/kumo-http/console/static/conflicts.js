@@ -11,7 +11,7 @@ import { createHistoryRow, HISTORY_HEADINGS, openListDialog, readSubjects } from
 import { describeDetails, loadItemNames } from "./names.js";
 import { describeFailure, describeItem, describeOperation, describeReason, isolateName } from "./text.js";
 import { readBothViews } from "./views.js";
-import { RECEIPT_TYPES } from "./waybills.js";
+import { loadReceiptNumbers, RECEIPT_TYPES } from "./waybills.js";
 import { createOperationButton, createWriteButton, refreshPage } from "./writes.js";
 
 /** Each group needs a further request, so its page is this many times shorter than the others. */
@@ -197,7 +197,9 @@ function createGroupButton(label, group, action) {
 /** @param {JoinedRow<ConflictGroup>} row */
 async function renderGroup({ value: group, latest, confirmed }) {
   const { cause } = group;
-  await loadItemNames([cause, ...group.conflicts].map(({ operation }) => operation));
+  const operations = [cause, ...group.conflicts].map(({ operation }) => operation);
+  await loadItemNames(operations);
+  await loadReceiptNumbers(operations);
   await loadTaskTitles([cause]);
   const changes = [...group.changes.map(createChangeRow), ...(group.other_changes ?? []).map(createOtherChangeRow)];
   // A correction that changes no figure still decides how later entries of its shipment are matched.

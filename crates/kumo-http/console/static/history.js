@@ -26,7 +26,9 @@ import {
   describeOperation,
   describeTime,
   isolateName,
+  paperNumbers,
 } from "./text.js";
+import { loadPaperNumbers, RECEIPT_TYPES } from "./waybills.js";
 import { openDialog } from "./writes.js";
 
 /**
@@ -48,7 +50,7 @@ import { openDialog } from "./writes.js";
  * @property {string} [corrected_by]
  * @property {string} [reverses]
  * @property {string} [amends]
- * @typedef {{flaggedBy?: string, isProtected: boolean, createLineActions: (line: CardLine) => Node | string}} CardOptions
+ * @typedef {{site: string, item: string, flaggedBy?: string, isProtected: boolean, createLineActions: (line: CardLine) => Node | string}} CardOptions
  */
 
 export const HISTORY_HEADINGS = ["Entry", "Device", "Device's time", "State", "Outcome"];
@@ -84,8 +86,9 @@ function createCardRow(line, index, { flaggedBy, createLineActions }) {
   const lot = line.lot ? ` (lot ${isolateName(line.lot)})` : "";
   const counted = line.counted === undefined ? "" : ` ${line.counted.toLocaleString()}`;
   const surplus = isCountLine(line) ? line.lot_balance - (line.counted ?? 0) : 0;
+  const numbers = line.shipment ? [paperNumbers.get(line.shipment), line.shipment].filter(Boolean) : [];
   const details = [
-    line.shipment && `Waybill ${isolateName(line.shipment)}`,
+    numbers.length > 0 && `Waybill ${numbers.map((number) => isolateName(number)).join(" · ")}`,
     isolateName(line.reason),
     describeNotes(line),
     line.corrected_by && "Recorded by a correction",
@@ -123,6 +126,11 @@ function loadOverrides(lines) {
 /** Shows the first `lineCount` of `lines`. @param {HTMLElement} container @param {CardLine[]} lines @param {number} lineCount @param {CardOptions} options */
 async function showCardLines(container, lines, lineCount, options) {
   if (options.isProtected) await loadOverrides(lines.slice(0, lineCount));
+  const getSource = (/** @type {CardLine} */ line) =>
+    RECEIPT_TYPES.includes(line.type) ? line.other_site : options.site;
+  await loadPaperNumbers(
+    lines.slice(0, lineCount).map((line) => ({ ...line, from: getSource(line), item: options.item })),
+  );
   const rows = lines.slice(0, lineCount).map((line, index) => createCardRow(line, index, options));
   const headings = ["Entry", "Change", "Balance of all lots", "Device", "Device's time", ""];
   const table = createTable(headings, rows, "This stock has never changed.");
@@ -182,7 +190,7 @@ function openStockCard(site, item, flaggedBy) {
       if (change === line.change) return actions;
       return createElement("div", {}, createWarning(`amended to ${Math.abs(change).toLocaleString()}`), actions);
     };
-    const options = { flaggedBy, isProtected: entry?.protected ?? false, createLineActions };
+    const options = { site, item, flaggedBy, isProtected: entry?.protected ?? false, createLineActions };
     await showCardLines(container, [...lines].reverse(), CARD_PAGE_LINE_COUNT, options);
   });
 }

@@ -4,7 +4,7 @@ import { postJson } from "./api.js";
 import { getCurrentNode } from "./attempts.js";
 import { createElement } from "./dom.js";
 import { InputError } from "./fields.js";
-import { hasCatalogue, isPlausibleName, suggestNames } from "./names.js";
+import { hasCatalogue, isPlausibleName, resolveSite, suggestNames } from "./names.js";
 import { describeTime, isolateName } from "./text.js";
 
 const LIFETIME_SECONDS = 3600;
@@ -24,7 +24,8 @@ async function checkSite(site) {
 }
 
 /** Invites a writer that is limited to its site. @param {Record<string, string>} values */
-export async function createInvitation({ name, device_site }) {
+export async function createInvitation({ name, device_site: siteText }) {
+  const device_site = await resolveSite(siteText);
   await checkSite(device_site);
   const sites = (getCurrentNode()?.rules_version ?? 0) >= 5 ? [device_site] : undefined;
   const request = { name, device_site, sites, roles: ["writer"], lifetime_seconds: LIFETIME_SECONDS };

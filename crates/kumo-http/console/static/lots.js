@@ -140,7 +140,7 @@ export async function proposeLots(site, item, quantity) {
 /** Returns the lots of `item` that have a stock row or a date. @param {string} item @returns {Promise<string[]>} */
 async function listKnownLots(item) {
   const lists = await Promise.all(["/v1/stock", "/v1/lots"].map((path) => getAllItems(path, { item })));
-  return [...new Set(lists.flat().map((row) => row.lot))];
+  return [...new Set(lists.flat().flatMap((row) => (row.site || row.expires_on ? row.lot : [])))];
 }
 
 /** @param {{item: string, lot: string}} goods */
@@ -149,16 +149,26 @@ function describeUnknownLot({ item, lot }) {
   return `This device knows ${subject} of an item “${isolateName(item)}”.`;
 }
 
-/** @param {string} name */
-function simplifyName(name) {
-  return name.toLowerCase().replace(/^0+|[^\p{L}\p{N}]/gu, "");
+/** Equals the node's `fold_lot`. @param {string} lot */
+function foldLot(lot) {
+  return (
+    lot
+      .toLowerCase()
+      .replace(/[^\p{Alphabetic}\p{N}]/gu, "")
+      .replace(/^0+/, "") || lot
+  );
 }
 
-/** Returns the other lots of `item` that differ from `lot` only in case, punctuation or leading zeros. @param {string} item @param {string} lot */
-async function listOtherSpellings(item, lot) {
-  return (await listKnownLots(item))
-    .filter((name) => !isSameName(name, lot) && simplifyName(name) === simplifyName(lot))
-    .map((name) => ({ item, lot: name }));
+/** Returns a question if a new lot of `goods` differs from a known one only in case, punctuation or leading zeros. @param {{item: string, lot?: string}[]} goods */
+export async function checkLotSpellings(goods) {
+  for (const { item, lot } of goods) {
+    const lots = lot ? await listKnownLots(item) : [];
+    if (!lot || lots.some((name) => isSameName(name, lot))) continue;
+    const other = lots.find((name) => foldLot(name) === foldLot(lot));
+    if (other)
+      return `${describeItem({ item, lot })} is new, but this device knows the lot “${isolateName(other)}”. If that is the same lot, correct the spelling, so that its expiry date applies.`;
+  }
+  return undefined;
 }
 
 /** Returns the goods that the user may have meant, or nothing if `lot` is known. @param {string} item @param {string} lot */
@@ -167,7 +177,7 @@ async function suggestLots(item, lot) {
   if (lots.some((name) => isSameName(name, lot))) return undefined;
   if (lots.length === 0 && !(await isPlausibleName("item", item)))
     return suggestNames("item", item).map((name) => ({ item: name, lot }));
-  const similarLots = lots.filter((name) => simplifyName(name).includes(simplifyName(lot)));
+  const similarLots = lots.filter((name) => foldLot(name).includes(foldLot(lot)));
   return (similarLots.length > 0 ? similarLots : lots)
     .slice(0, MAX_SUGGESTED_LOT_COUNT)
     .map((name) => ({ item, lot: name }));
@@ -183,17 +193,22 @@ async function listUnsynchronizedWriters() {
   );
 }
 
-/** @param {Recall} recall */
-function renderRecall({ stock, in_transit: handoffs, outflows, has_all_outflows: hasAllOutflows }) {
+/** @param {Recall} recall @param {string} tracedLot */
+function renderRecall({ stock, in_transit: handoffs, outflows, has_all_outflows: hasAllOutflows }, tracedLot) {
+  const describeSpelling = (/** @type {string} */ lot) =>
+    isSameName(lot, tracedLot) ? "" : `Recorded as lot “${isolateName(lot)}”`;
   const locations = [
-    ...stock.map(({ site, quantity }) => [site, quantity.toLocaleString()]),
-    ...handoffs.map(({ handoff, from, to, quantity }) => [
-      `In transit from ${isolateName(from)} to ${isolateName(to)}, waybill ${isolateName(handoff)}`,
+    ...stock.map(({ site, lot, quantity }) => [addDetail(site, describeSpelling(lot)), quantity.toLocaleString()]),
+    ...handoffs.map(({ handoff, from, to, lot, quantity }) => [
+      addDetail(
+        `In transit from ${isolateName(from)} to ${isolateName(to)}, waybill ${isolateName(handoff)}`,
+        describeSpelling(lot),
+      ),
       quantity.toLocaleString(),
     ]),
   ];
   const recipients = outflows.map((line) => [
-    line.site,
+    addDetail(line.site, describeSpelling(line.lot)),
     addDetail(line.other_site ? `Sent to ${isolateName(line.other_site)}` : "Issued", describeNotes(line)),
     createElement(
       "div",
@@ -248,12 +263,11 @@ function openRecall(isAdmin, selection) {
       try {
         const { item: text, lot = "" } = readFields(form, fields);
         const item = await resolveItem(text);
-        const [recall, holds, writers, status, otherSpellings] = await Promise.all([
+        const [recall, holds, writers, status] = await Promise.all([
           getJson("/v1/reports/recall", { item, lot }, signal),
           getAllItems("/v1/holds", { item }),
           listUnsynchronizedWriters(),
           getJson("/v1/status"),
-          listOtherSpellings(item, lot),
         ]);
         const isEmpty = [recall.stock, recall.in_transit, recall.outflows].every((list) => list.length === 0);
         const suggestions = isEmpty ? await suggestLots(item, lot) : undefined;
@@ -265,31 +279,25 @@ function openRecall(isAdmin, selection) {
             title: `Hold ${describeItem({ item, lot })}. An offline device learns of it at its next merge.`,
             fields: [NOTE_FIELD],
             generatedField: "hold",
-            className: "primary",
-            findWarning: async () => warning && `${warning} A hold stops only a lot of exactly that name.`,
+            className: suggestions ? "" : "primary",
+            findWarning: async () =>
+              warning && `${warning} The hold stops only goods that are recorded under that name later.`,
             onSaved: showRecall,
           },
         );
         const action = isAdmin ? holdButton : "An admin can put this lot on hold.";
+        const holdState = suggestions ? "This name has a hold, which stops no known goods." : createWarning("on hold");
+        const hold = createElement("p", {}, holds.some((row) => isSameName(row.lot, lot)) ? holdState : action);
+        const missingWork = renderMissingWork(writers, status);
         result.replaceChildren(
-          createElement("p", {}, holds.some((hold) => isSameName(hold.lot, lot)) ? createWarning("on hold") : action),
-          ...renderMissingWork(writers, status),
-          ...(!suggestions && otherSpellings.length > 0
-            ? [
-                createElement(
-                  "p",
-                  { role: "alert" },
-                  "This lot may also be recorded under another spelling, which needs its own trace and hold.",
-                ),
-                createActions(...otherSpellings.map(createSuggestion)),
-              ]
-            : []),
           ...(suggestions
             ? [
                 createElement("p", { role: "alert" }, `${warning} Check the spelling.`),
                 createActions(...suggestions.map(createSuggestion)),
+                ...missingWork,
+                hold,
               ]
-            : renderRecall(recall)),
+            : [hold, ...missingWork, ...renderRecall(recall, lot)]),
         );
       } catch (error) {
         result.replaceChildren(

@@ -105,6 +105,14 @@ export async function resolveItem(text) {
   return matches.length === 1 && !(await hasStock(text)) ? matches[0].item : text;
 }
 
+/** Returns the code of the only site whose name in the catalogue is `text`, or else `text`. @param {string} text @returns {Promise<string>} */
+export async function resolveSite(text) {
+  if (isKnownName("site", text)) return text;
+  const sites = await getAllItems("/v1/sites");
+  const matches = sites.filter(({ name }) => name && isSameName(name.toLowerCase(), text.toLowerCase()));
+  return matches.length === 1 && !sites.some(({ site }) => isSameName(site, text)) ? matches[0].site : text;
+}
+
 /** Whether a scanner has typed `quantity`. @param {number} [quantity] */
 export async function isBarcode(quantity = 0) {
   const digits = String(quantity);

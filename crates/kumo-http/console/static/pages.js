@@ -29,6 +29,7 @@ import {
 import { createCardSearchButton, createStockCardButton } from "./history.js";
 import {
   checkExpiryOrder,
+  checkLotSpellings,
   checkOwnReservations,
   createDisposeButton,
   createReturnButton,
@@ -42,7 +43,7 @@ import { createReplacementButton } from "./matches.js";
 import { isSameName, listOwnSites, setKnownNames } from "./names.js";
 import { createReceiveButton } from "./receiving.js";
 import { canAdminister } from "./signin.js";
-import { describeItem, describeOperation, describeProduct, describeTime, isolateName } from "./text.js";
+import { describeItem, describeOperation, describeProduct, describeTime, isolateName, joinQuestions } from "./text.js";
 import { loadMissingViews, readBothViews } from "./views.js";
 import {
   addNamedShipments,
@@ -108,8 +109,7 @@ function createStockActions(stock, latest, ownSites) {
         title: `Issue ${subject}`,
         fields: [QUANTITY_FIELD, NOTE_FIELD],
         findWarning: async ({ quantity }) =>
-          [await checkOwnReservations(stock, quantity), await checkExpiryOrder(stock)].filter(Boolean).join(" ") ||
-          undefined,
+          joinQuestions(await checkOwnReservations(stock, quantity), await checkExpiryOrder(stock)),
       },
     ),
     createOperationButton(
@@ -182,7 +182,10 @@ function createReceiveStockButton(isAdmin) {
           throw new InputError(
             `lot ${isolateName(lot)} expires on ${storedDate}; correct the date, or change it for every site under Lots`,
           );
-        return expiresOn < formatEarliestUtcDate() ? `The lot has already expired, on ${expiresOn}.` : undefined;
+        return joinQuestions(
+          await checkLotSpellings([{ item, lot }]),
+          expiresOn < formatEarliestUtcDate() && `The lot has already expired, on ${expiresOn}.`,
+        );
       },
       buildRequest: ({ expires_on: expiresOn, ...values }) => {
         const receipt = { type: "stock.receive", ...values };
@@ -394,7 +397,12 @@ function createHandoffActions(row, strayReceipts) {
       {
         row,
         fields: [{ name: "quantity", label: "Quantity that arrived", value: quantity, minimum: 0 }, NOTE_FIELD],
-        findWarning: () => checkEarlyReceipts([row]),
+        findWarning: async (values) =>
+          joinQuestions(
+            await checkEarlyReceipts([row]),
+            values.quantity < quantity &&
+              `The other ${(quantity - values.quantity).toLocaleString()} will count as lost. If they will follow, or another device receives them, cancel, press Receive on the Waybills page, and tick “The missing goods will follow”.`,
+          ),
       },
     ),
     createOperationButton(
@@ -475,7 +483,8 @@ export async function renderHandoffs(query, status) {
         LOT_FIELD,
         { ...QUANTITY_FIELD, label: "Quantity that arrived", minimum: 0 },
       ],
-      findWarning: async (receipt) => (await checkOpenHandoffs(receipt)) ?? checkEarlierReceipts(receipt),
+      findWarning: async (receipt) =>
+        (await checkOpenHandoffs(receipt)) ?? (await checkEarlierReceipts(receipt)) ?? checkLotSpellings([receipt]),
       className: "primary",
     },
   );

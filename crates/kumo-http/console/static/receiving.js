@@ -4,9 +4,17 @@
 import { postDraft } from "./api.js";
 import { createButton, createElement } from "./dom.js";
 import { InputError, NOTE_FIELD, TIME_FIELD } from "./fields.js";
+import { checkLotSpellings } from "./lots.js";
 import { isKnownName } from "./names.js";
 import { QuantitySheet } from "./sheet.js";
-import { describeFailure, describeItem, describeMessage, describeOperation, isolateName } from "./text.js";
+import {
+  describeFailure,
+  describeItem,
+  describeMessage,
+  describeOperation,
+  isolateName,
+  joinQuestions,
+} from "./text.js";
 import { checkEarlyReceipts, listHandoffs } from "./waybills.js";
 import { createWriteButton } from "./writes.js";
 
@@ -180,13 +188,14 @@ async function checkReceipt(receipt, ownSites) {
   const excessLine = receipt.lines.find(
     (/** @type {any} */ { expected, quantity }) => expected > 0 && quantity > 2 * expected,
   );
-  const questions = [
+  const addedLines = receipt.lines.filter((/** @type {any} */ { expected }) => expected === 0);
+  return joinQuestions(
     isOtherSite && `The goods will be added to ${isolateName(receipt.to)}, which is not this device's site.`,
     excessLine &&
       `${excessLine.quantity} × ${describeItem(excessLine)} is far more than the ${excessLine.expected} that were sent.`,
     await checkEarlyReceipts(listHandoffs(receipt), listHandoffs({ ...receipt, lines: receipt.printedLines })),
-  ];
-  return questions.filter(Boolean).join(" ") || undefined;
+    await checkLotSpellings(addedLines),
+  );
 }
 
 /** @param {string} label @param {string[]} ownSites @param {string} [shipment] Without it, the dialog asks for the codes. */

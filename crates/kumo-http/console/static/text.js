@@ -8,6 +8,8 @@ const BIDIRECTIONAL_PATTERN = /[\u0590-\u08ff\ufb1d-\ufefc\u{1e800}-\u{1efff}\p{
 /** Matches the results of `generateName`, which tell a reader nothing. */
 const GENERATED_NAME_PATTERN = /^[0-9a-f]{16}$/;
 const MAX_DESCRIBED_LINES = 3;
+/** The paper number of each shipment code whose dispatch has been read. A receipt has only the code. @type {Map<string, string | undefined>} */
+export const paperNumbers = new Map();
 
 /** @type {Record<string, string>} */
 const REASONS = {
@@ -51,7 +53,8 @@ export function describeMessage(message) {
 export function describeReason(reason, operation = {}, message = reason) {
   const fallback = describeMessage(message);
   const { type } = operation;
-  if (reason === "lot_expired" || message.includes("; also refused: ")) return fallback;
+  if (reason === "lot_expired" || message.includes(" on hold, spelled ") || message.includes("; also refused: "))
+    return fallback;
   if (/the code .*(; compare it with the waybill|has probably been received)/.test(fallback)) return fallback;
   // Only the node's message names the line.
   if (
@@ -80,6 +83,11 @@ export function describeReason(reason, operation = {}, message = reason) {
   if (reason === "not_owner" && type === "stock.reserve")
     return "the item is protected, so only the site's escrow owner can reserve it";
   return REASONS[reason] ?? fallback;
+}
+
+/** Returns undefined if there is none. @param {(string | false | undefined)[]} questions */
+export function joinQuestions(...questions) {
+  return questions.filter(Boolean).join(" ") || undefined;
 }
 
 /** Prevents right-to-left text in a name from reordering the words around it. @param {string} name */
@@ -182,7 +190,8 @@ export function describeOperation(source, subjects = {}) {
   const remainingQuantity = subject?.type === "stock.reserve" ? subject.remaining_quantity : operation.quantity;
   const remainder = remainingQuantity === undefined ? "the remaining" : `${remainingQuantity} ×`;
   const reservation = operation.item ? `of ${remainder} ${describeItem(operation)} at ${site}` : operation.reservation;
-  const name = operation.waybill ?? operation.handoff ?? operation.shipment;
+  const code = operation.handoff ?? operation.shipment;
+  const name = operation.waybill ?? paperNumbers.get(code) ?? code;
   const waybill = name && !GENERATED_NAME_PATTERN.test(name) ? `, waybill ${isolateName(name)}` : "";
   const handoff = operation.item ? `of ${goods}${from && ` from ${from}`} to ${to}${waybill}` : operation.handoff;
   const shipment = `${describeLines(operation.lines)} from ${from} to ${to}${waybill}`;

@@ -1,10 +1,10 @@
 // Detects an early receipt and an open handoff that may be one shipment. The ledger matches only equal names.
 
-/** @import {Handoff, HistoryItem, Shipment} from "./api.js" */
+/** @import {Handoff, HistoryItem, Operation, Shipment} from "./api.js" */
 /** @import {CardLine} from "./history.js" */
 import { getAllItems, getJson, readOperation } from "./api.js";
 import { getCurrentNode } from "./attempts.js";
-import { describeItem, describeLines, describeTime, isolateName } from "./text.js";
+import { describeItem, describeLines, describeTime, isolateName, paperNumbers } from "./text.js";
 
 const CODE_PATTERN = /^KS(-\w{4}){3}$/;
 /** The view forgets the number of a received waybill, so this many of the device's last entries are searched. */
@@ -137,9 +137,9 @@ export async function checkOpenHandoffs(receipt) {
   return `${describeShipment(handoffs[0])} is in the list. If these are the same goods, cancel and accept that handoff, or they count twice.`;
 }
 
-/** Returns no lines if the node lacks the card. @param {string} site @param {string} item @returns {Promise<CardLine[]>} */
-function readCard(site, item) {
-  return getAllItems("/v1/stock-card", { site, item }).catch(() => []);
+/** Returns no lines if the node lacks the card. @param {string} site @param {string} item @param {AbortSignal} [signal] @returns {Promise<CardLine[]>} */
+function readCard(site, item, signal) {
+  return getAllItems("/v1/stock-card", { site, item }, signal).catch(() => []);
 }
 
 /** Returns the lines of a card that are not reversed, or none if the device cannot read it. @param {string} site @param {string} item */
@@ -153,6 +153,35 @@ async function readCardLines(site, item) {
 async function findPaperNumber(shipment, sourceCard) {
   const dispatch = sourceCard.filter((line) => line.type === "shipment.dispatch" && line.shipment === shipment).pop();
   return dispatch && (await readOperation(dispatch.id).catch(() => undefined))?.waybill;
+}
+
+/** Adds the codes of `lines` to `paperNumbers`, if the device can read their dispatches quickly. @param {{shipment?: string, from?: string | null, item?: string}[]} lines */
+export async function loadPaperNumbers(lines) {
+  const signal = AbortSignal.timeout(SEARCH_TIMEOUT_MS);
+  /** @type {Map<string, CardLine[]>} */
+  const cards = new Map();
+  for (const { shipment = "", from, item } of lines) {
+    if (!from || !item || !CODE_PATTERN.test(shipment) || paperNumbers.has(shipment) || signal.aborted) continue;
+    const cardKey = JSON.stringify([from, item]);
+    const card = cards.get(cardKey) ?? (await readCard(from, item, signal));
+    cards.set(cardKey, card);
+    if (card.some((line) => line.type === "shipment.dispatch" && line.shipment === shipment))
+      paperNumbers.set(shipment, await findPaperNumber(shipment, card));
+  }
+}
+
+/** Like `loadPaperNumbers`, for the receipts among `operations`. @param {Operation[]} operations */
+export function loadReceiptNumbers(operations) {
+  const receipts = operations
+    .flatMap((operation) => operation.operations ?? operation)
+    .filter(({ type }) => [...RECEIPT_TYPES, "handoff.cancel"].includes(type));
+  return loadPaperNumbers(
+    receipts.map((receipt) => ({
+      shipment: receipt.shipment ?? receipt.handoff,
+      from: receipt.from ?? receipt.observed_from,
+      item: receipt.lines?.[0].item ?? receipt.item ?? receipt.observed_item,
+    })),
+  );
 }
 
 /** Returns a question if the goods of the unlisted `receipt` may have been received under their shipment's own name. @param {Handoff} receipt */

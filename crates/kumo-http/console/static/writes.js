@@ -31,6 +31,7 @@ import {
   refreshNames,
   resemblesBarcode,
   resolveItem,
+  resolveSite,
   suggestNames,
 } from "./names.js";
 import { isDisplaced, patchChildren, redrawPage, suspendButtons } from "./redraw.js";
@@ -520,6 +521,7 @@ class WriteDialog {
   async #checkNames(values) {
     for (const { name, nameKind } of this.#write.fields) {
       if (nameKind === "item" && values[name]) values[name] = await resolveItem(values[name]);
+      if (nameKind === "site" && values[name]) values[name] = await resolveSite(values[name]);
       const value = values[name];
       if (!nameKind || !value || this.#acceptedNames.has(value) || (await isPlausibleName(nameKind, value))) continue;
       const createChoice = (/** @type {string} */ label, /** @type {string} */ choice) =>

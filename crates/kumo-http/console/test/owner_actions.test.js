@@ -2,11 +2,13 @@
 
 import assert from "node:assert/strict";
 import { afterEach, beforeEach, test } from "node:test";
+import { waitForAlert } from "./interruptions.js";
 import {
   buildReceive,
   device,
   fillAndSave,
   findButton,
+  findRow,
   hub,
   openConsole,
   openTab,
@@ -15,6 +17,7 @@ import {
   startFixture,
   stopFixture,
   switchConsole,
+  waitForWrite,
 } from "./support.js";
 
 const skip = RULES_VERSION < 6;
@@ -66,3 +69,38 @@ for (const hasCatalogue of [false, true]) {
     assert.equal(await page.locator("dialog .invitation").count(), 0);
   });
 }
+
+test("an invitation and a write accept a site's name in the catalogue", { skip }, async () => {
+  hub.writeConfirmed([{ type: "site.set", site: hub.site, name: "Main warehouse" }]);
+  await switchConsole(hub);
+  await fillAndSave(page, "Receive stock", { site: "Main warehouse", ...LOT, quantity: "1" });
+  await waitForWrite("Receive 1 × rice (lot L 14) at hub");
+  await openTab("People");
+  await fillAndSave(page, "Invite a device", { name: "truck-2", device_site: "main warehouse" });
+  await page.locator("dialog .invitation").waitFor();
+});
+
+test("a held lot that is received in another letter case asks first, and stays on hold", { skip }, async () => {
+  hub.writeConfirmed([{ type: "lot.hold", hold: "recall", ...LOT }]);
+  await switchConsole(hub);
+  await fillAndSave(page, "Receive stock", { item: "rice", lot: "l 14", quantity: "5" });
+  await waitForAlert("knows the lot “L 14”");
+  await findButton(page, "Continue anyway").tap();
+  await fillAndSave(findRow(/lot l 14/, "on hold"), "Issue", { quantity: "1" });
+  await waitForAlert("on hold, spelled");
+});
+
+test("a hold of an unknown lot follows the suggestions, and does not claim to stop goods", { skip }, async () => {
+  await switchConsole(hub);
+  await openTab("Lots");
+  await findButton(page, "Trace or recall a lot").tap();
+  await page.locator("dialog [name=item]").fill("rice");
+  await page.locator("dialog [name=lot]").fill("L 41");
+  await findButton(page.locator("dialog"), "Trace").tap();
+  await waitForAlert("Check the spelling");
+  const labels = await page.locator("dialog button").allInnerTexts();
+  assert.deepEqual(labels.slice(-2), ["Trace rice (lot L 14)", "Hold at every site"]);
+  await fillAndSave(page, "Hold at every site", {});
+  await findButton(page, "Continue anyway").tap();
+  await page.getByText("stops no known goods").waitFor();
+});

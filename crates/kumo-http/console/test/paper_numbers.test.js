@@ -18,6 +18,7 @@ import {
   stopFixture,
   waitForConvergence,
   waitForWrite,
+  writeConcurrently,
 } from "./support.js";
 
 const skip = RULES_VERSION < 6;
@@ -124,4 +125,24 @@ test("a row's Send asks before it reuses the paper number of an open waybill", {
   await waitForConvergence();
   await fillAndSave(findRow("oil"), "Send", { quantity: "1", to: "north", handoff: PAPER_NUMBER });
   await waitForAlert("is already the number of a waybill");
+});
+
+test("a conflict and a card name a receipt by its paper number", { skip }, async () => {
+  await dispatchRice(true);
+  await waitForConvergence();
+  const [{ shipment, from, to, lines }] = (await hub.sendRequest("GET", "/v1/shipments")).items;
+  const buildReceipt = (/** @type {string} */ site) => [
+    { type: "shipment.receive", shipment, from, to, site, lines: [{ ...lines[0], expected: 15 }] },
+  ];
+  await writeConcurrently(buildReceipt(from), buildReceipt(to));
+  await openTab("Conflicts");
+  await page.locator("article h2", { hasText: `waybill ${PAPER_NUMBER}` }).waitFor();
+  await page.reload();
+  await openTab("Stock");
+  await page.locator("#filter [name=site]").fill(from);
+  await findButton(findRow("rice", from), "Card").tap();
+  for (const label of ["Sent", "Received"])
+    await page
+      .locator("dialog tr", { hasText: new RegExp(`${label}.*Waybill ${PAPER_NUMBER} · ${shipment}`) })
+      .waitFor();
 });

@@ -58,16 +58,16 @@ for (const isReceived of [true, false]) {
   });
 }
 
-test("a trace offers the other spellings of its lot", { skip }, async () => {
+test("a trace includes the other spellings of its lot", { skip }, async () => {
   await openConsole(["L14", "l14", "L 14", "L15"].map((lot) => ({ ...buildReceive(device.site, "rice", 10), lot })));
   await openTab("Lots");
   await findButton(page, "Trace or recall a lot").tap();
   await page.locator("dialog [name=item]").fill("rice");
   await page.locator("dialog [name=lot]").fill("L14");
   await findButton(page.locator("dialog"), "Trace").tap();
-  await waitForAlert("another spelling");
-  const labels = await page.getByRole("button", { name: "Trace rice" }).allInnerTexts();
-  assert.deepEqual(labels.sort(), ["Trace rice (lot L 14)", "Trace rice (lot l14)"]);
+  await page.getByText("Where it is").waitFor();
+  const spellings = await page.getByText("Recorded as lot").allInnerTexts();
+  assert.deepEqual(spellings.sort(), ["Recorded as lot “L 14”", "Recorded as lot “l14”"]);
 });
 
 test("the release of a share asks first, and a refused reservation names the protection", { skip }, async () => {

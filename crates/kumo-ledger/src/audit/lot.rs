@@ -10,6 +10,7 @@ use super::card_lines::build_line;
 use super::card_page::format_time;
 use super::service::{Query, decode_answer, encode_message, select_postings};
 use super::{CardLine, LineOrigin};
+use crate::names::fold_lot;
 use crate::operation::Action;
 use crate::postings::{
     PostingFlags, PostingIndex, SiteIndex, encode_key_range, read_batch_annotations,
@@ -24,7 +25,7 @@ const OUTFLOW_TAGS: [u8; 4] = [
     tag::HANDOFF_OFFER,
 ];
 
-/// Lists the issues, moves and dispatches of one lot that are not reversed.
+/// Lists the issues, moves and dispatches of one lot, in any of its spellings, that are not reversed.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LotSearch {
     /// The item, as the view spells it.
@@ -37,6 +38,10 @@ pub struct LotSearch {
 #[derive(Serialize, Deserialize, ToSchema)]
 struct RecallOutflow {
     site: String,
+    /// The spelling of the lot in this entry.
+    // A hub of release 0.4.0 or earlier omits it, and searches for the exact name.
+    #[serde(default)]
+    lot: String,
     #[serde(flatten)]
     origin: LineOrigin,
     /// `confirmed`, `tentative`, or `rejected` for an open conflict.
@@ -50,7 +55,7 @@ struct RecallOutflow {
 }
 
 impl RecallOutflow {
-    fn new(site: String, change: i64, line: CardLine) -> Self {
+    fn new(site: String, lot: String, change: i64, line: CardLine) -> Self {
         let CardLine {
             origin,
             status,
@@ -62,6 +67,7 @@ impl RecallOutflow {
         } = line;
         Self {
             site,
+            lot,
             origin,
             status,
             operation_type,
@@ -86,7 +92,14 @@ impl LotOutflows {
     /// Joins the results for several spellings of one lot.
     pub fn join_results(results: Vec<Self>) -> Self {
         let has_all_outflows = results.iter().all(|result| result.has_all_outflows);
-        let mut outflows = Vec::from_iter(results.into_iter().flat_map(|result| result.outflows));
+        let mut outflows = Vec::<RecallOutflow>::new();
+        for result in results {
+            let get_key =
+                |outflow: &RecallOutflow| [&outflow.origin.id, &outflow.lot].map(String::clone);
+            let earlier_keys = BTreeSet::from_iter(outflows.iter().map(get_key));
+            let is_new = |outflow: &RecallOutflow| !earlier_keys.contains(&get_key(outflow));
+            outflows.extend(result.outflows.into_iter().filter(is_new));
+        }
         outflows.sort_by(|first, second| first.site.cmp(&second.site));
         Self {
             outflows,
@@ -108,6 +121,9 @@ impl HistorySearch for LotSearch {
         context: SearchContext<'_>,
     ) -> Result<LotOutflows, ViewError> {
         let (mut result, reader) = (decode_answer::<LotOutflows>(answer)?, context.reader);
+        for outflow in (result.outflows.iter_mut()).filter(|outflow| outflow.lot.is_empty()) {
+            outflow.lot.clone_from(&self.lot);
+        }
         let (confirmed, request) = (
             reader.to_confirmed(),
             select_postings(context, encode_key_range(&[]), reader.length()),
@@ -124,6 +140,10 @@ impl HistorySearch for LotSearch {
 }
 
 impl LotSearch {
+    fn is_spelling(&self, lot: &[u8]) -> bool {
+        lot == self.lot.as_bytes() || fold_lot(&String::from_utf8_lossy(lot)) == fold_lot(&self.lot)
+    }
+
     pub(super) fn search_confirmed(
         &self,
         end: u64,
@@ -175,7 +195,7 @@ impl LotSearch {
             items.visit_postings(
                 &encode_key_range(&[&site, &self.item]).start,
                 |header, posting| {
-                    if posting.lot != self.lot.as_bytes()
+                    if !self.is_spelling(posting.lot)
                         || posting.flags.contains(PostingFlags::NO_EFFECT)
                     {
                         return Ok(());
@@ -186,8 +206,11 @@ impl LotSearch {
                         if let Some(details) =
                             posting.decision.filter(|details| details.is_amendment())
                             && let id = details.target_id.to_string()
-                            && let Some(outflow) = (outflows.iter_mut())
-                                .rfind(|outflow| outflow.origin.id == id && outflow.site == site)
+                            && let Some(outflow) = (outflows.iter_mut()).rfind(|outflow| {
+                                outflow.origin.id == id
+                                    && outflow.site == site
+                                    && outflow.lot.as_bytes() == posting.lot
+                            })
                         {
                             outflow.change = outflow.change.saturating_add(posting.nominal_delta);
                             return Ok(());
@@ -196,6 +219,7 @@ impl LotSearch {
                             build_line(reader, &sources.read_source(header)?, header, posting);
                         outflows.push(RecallOutflow::new(
                             site.clone(),
+                            convert_text(posting.lot),
                             posting.nominal_delta,
                             line,
                         ));
@@ -229,12 +253,14 @@ impl LotSearch {
                         .filter(|_| OUTFLOW_TAGS.contains(&operation.type_tag))
                 {
                     for line in movement.lines.iter().filter(|line| {
-                        [line.item, line.lot] == [self.item.as_bytes(), self.lot.as_bytes()]
+                        line.item == self.item.as_bytes()
+                            && self.is_spelling(line.lot)
                             && line.quantity > 0
                     }) {
                         let [note, operator] = read_batch_annotations(conflict.operation);
                         outflows.push(RecallOutflow {
                             site: convert_text(site),
+                            lot: convert_text(line.lot),
                             origin: LineOrigin {
                                 id: conflict.id.to_string(),
                                 time: String::new(),

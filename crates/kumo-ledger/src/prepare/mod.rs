@@ -161,6 +161,8 @@ impl Preparer<'_> {
             }
             Action::SetPolicy(policy) => self.observe_policy(policy, observed)?,
             Action::Reserve { stock, .. } => {
+                let held_lots = self.load_held_lots(|item| item == stock.item)?;
+                self.check_held_spellings(&held_lots, *stock)?;
                 let is_accepted = self.check_spender(*stock, None)?;
                 observed.counter =
                     (self.executor.find_pending_protection(*stock)).filter(|_| is_accepted);

@@ -7,11 +7,12 @@ use kumo_view::ViewError;
 
 use super::Preparer;
 use crate::operation::{Line, Lines, Movement, Observed};
-use crate::reason::{LOT_EXPIRED, NOT_FOUND};
+use crate::query::HeldLots;
+use crate::reason::{LOT_EXPIRED, LOT_HELD, NOT_FOUND};
 use crate::rows::{
     RECORDING_MARGIN_SECONDS, RecountCauses, Reservation, StockKey, Table, decode_key,
 };
-use crate::rules::describe_stock;
+use crate::rules::{describe_stock, quote_name};
 use crate::{MAX_LIST_LENGTH, SECONDS_PER_DAY, tag};
 
 /// A lot, and the quantity to take from it.
@@ -61,9 +62,14 @@ impl Preparer<'_> {
             }
         }
         observed.is_guaranteed = observed.client_instance.is_none();
+        let held_lots = match type_tag {
+            tag::STOCK_ADJUST => HeldLots::default(),
+            _ => self.load_held_lots(|item| movement.lines.iter().any(|line| line.item == item))?,
+        };
         for line in movement.lines.iter() {
             let key = line.get_key(site);
             self.executor.set_checked_outflow(movement, Some(key));
+            observed.is_guaranteed &= self.check_held_spellings(&held_lots, key)?;
             let lot = self.executor.find_lot(key);
             if let Some(expires_on) = lot
                 .expires_on
@@ -100,6 +106,39 @@ impl Preparer<'_> {
         }
         self.executor.set_checked_outflow(movement, None);
         Ok(())
+    }
+
+    pub(super) fn load_held_lots(
+        &mut self,
+        is_selected: impl Fn(&[u8]) -> bool,
+    ) -> Result<HeldLots, ViewError> {
+        match self.executor.load_policy_counts().hold_count {
+            0 => Ok(HeldLots::default()),
+            _ => HeldLots::load(self.view.latest, is_selected),
+        }
+    }
+
+    /// Refuses a claim on `stock` if its lot is on hold under another spelling. Returns whether the claim passes.
+    pub(super) fn check_held_spellings(
+        &mut self,
+        held_lots: &HeldLots,
+        stock: StockKey<'_>,
+    ) -> Result<bool, ViewError> {
+        let spelling = held_lots.find_other_spelling(self.view.latest, stock.item, stock.lot)?;
+        // An earlier operation of the entry may have released that hold.
+        let spelling = spelling
+            .map(str::as_bytes)
+            .filter(|&lot| self.executor.find_lot(StockKey { lot, ..stock }).hold_count > 0);
+        if let Some(lot) = spelling {
+            self.executor.reject(LOT_HELD, || {
+                format!(
+                    "an admin has put {} on hold, spelled {}; if those are two lots, give each its expiry date",
+                    describe_stock(stock),
+                    quote_name(lot)
+                )
+            });
+        }
+        Ok(spelling.is_none())
     }
 
     /// Returns what the writer can still draw of the confirmed part of a reservation, or of its share.
@@ -154,6 +193,7 @@ impl Preparer<'_> {
             },
         )?;
         let (day, mut candidates) = (self.get_day(issue), Vec::new());
+        let held_lots = self.load_held_lots(|held_item| held_item == item)?;
         for [_, _, name] in keys.iter().flat_map(|key| decode_key(key)) {
             let key = StockKey {
                 site,
@@ -168,7 +208,9 @@ impl Preparer<'_> {
             if expires_on >= day {
                 self.check_lot_count(key, issue, observed);
             }
-            if lot.hold_count == 0 && expires_on >= day && quantity > 0 {
+            let is_held = lot.hold_count > 0
+                || (held_lots.find_other_spelling(self.view.latest, item, key.lot)?).is_some();
+            if !is_held && expires_on >= day && quantity > 0 {
                 candidates.push((expires_on, name, quantity));
             }
         }

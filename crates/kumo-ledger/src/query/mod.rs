@@ -4,6 +4,7 @@
 
 mod conflicts;
 pub(crate) mod groups;
+mod held_lots;
 mod opened;
 mod policies;
 pub(crate) mod preview;
@@ -33,6 +34,7 @@ pub(crate) use self::conflicts::{decode_amended_operations, list_resource_keys};
 pub use self::groups::{
     GroupRequest, build_group_operations, list_conflict_groups, list_group_conflicts,
 };
+pub(crate) use self::held_lots::HeldLots;
 pub use self::opened::read_opened_rows;
 pub use self::policies::{
     CatalogueItem, HoldItem, LotItem, SiteItem, SiteRightsItem, get_item, get_lot, get_site,

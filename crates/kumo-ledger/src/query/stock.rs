@@ -322,6 +322,7 @@ pub(super) fn select_stock(
 pub struct StockPolicies<'a> {
     rows: &'a dyn Rows,
     has_lots: bool,
+    held_lots: super::HeldLots,
     has_items: bool,
     items: RefCell<BTreeMap<String, Option<CatalogueItem>>>,
 }
@@ -342,6 +343,7 @@ impl<'a> StockPolicies<'a> {
         Ok(Self {
             rows,
             has_lots: has_rows(Table::Lot)?,
+            held_lots: super::HeldLots::load(rows, |_| true)?,
             has_items: has_rows(Table::Item)?,
             items: RefCell::default(),
         })
@@ -375,6 +377,8 @@ impl<'a> StockPolicies<'a> {
             if let Some(lot) = get_lot(self.rows, &row.item, &row.lot)? {
                 (row.held, row.expires_on) = (lot.held, lot.expires_on);
             }
+            let (item, lot) = (row.item.as_bytes(), row.lot.as_bytes());
+            row.held |= (self.held_lots.find_other_spelling(self.rows, item, lot)?).is_some();
         }
         self.add_item_fields(stock)
     }

@@ -98,6 +98,44 @@ fn lot_is_held_until_each_hold_is_released() {
     assert_eq!(view.list_tables(), "Ts");
 }
 
+#[test]
+fn a_hold_stops_the_other_spellings_of_its_lot() {
+    let mut view = View::new();
+    let build_movement = |kind, lot| build_stock(kind, json!({"lot": lot, "quantity": 1}));
+    view.write("ana", build_movement("receive", "ab-17"));
+    view.write("admin", build_hold("recall", "AB-17"));
+    for lot in ["ab-17", "AB17", "0AB 17"] {
+        view.write("ana", build_movement("receive", lot));
+        view.assert_refused("ana", build_movement("issue", lot), "lot_held");
+        let fields = json!({"lot": lot, "quantity": 1, "reservation": "ward"});
+        view.assert_refused("ana", build_stock("reserve", fields), "lot_held");
+    }
+    let first_expiring = build_stock("issue", json!({"quantity": 1, "first_expiring": true}));
+    view.assert_refused("ana", first_expiring, "insufficient_stock");
+    view.write(
+        "ana",
+        build_stock("adjust", json!({"lot": "ab-17", "delta": -1})),
+    );
+
+    for (lot, date) in [
+        ("AB-17", "2030-01-01"),
+        ("ab-17", "2030-01-01"),
+        ("AB17", "2031-01-01"),
+    ] {
+        view.write(
+            "admin",
+            json!({"type": "lot.set", "item": "rice", "lot": lot, "expires_on": date}),
+        );
+    }
+    view.write("ana", build_movement("issue", "AB17"));
+    view.assert_refused("ana", build_movement("issue", "ab-17"), "lot_held");
+    let release = json!({"type": "lot.release", "hold": "recall"});
+    view.write(
+        "admin",
+        build_batch([release, build_movement("issue", "ab-17")]),
+    );
+}
+
 /// Returns a view with 10 of each lot. `old` expired yesterday, and `held` is on hold.
 fn create_lots() -> View {
     let mut view = View::new().with_stock(10);
