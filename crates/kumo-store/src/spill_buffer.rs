@@ -1,16 +1,20 @@
 //! A byte buffer that can move from the heap to a mapped temporary file, whose pages the kernel can evict.
+//!
+//! The mapping is read-only. A write through it would get a signal instead of an error from a full disk, even to an
+//! existing block if the file system copies on write.
 
 use std::fs::File;
-use std::io::{self, Read};
-use std::ops::{Deref, DerefMut};
+use std::io;
+use std::ops::{Deref, Range};
 use std::path::Path;
 use std::sync::Arc;
 
-use memmap2::MmapMut;
+use kumo_platform::write_all_at;
+use memmap2::Mmap;
 
 const MIN_FILE_BYTES: usize = 1 << 20;
 
-/// Lends its content as one slice, like a `Vec<u8>`. If its file cannot be created or extended, the content is on the heap.
+/// Lends its content as one slice, like a `Vec<u8>`. If its file cannot be created or written, the content is on the heap.
 #[derive(Debug, Default)]
 pub struct SpillBuffer {
     /// It is empty while there is a `mapping`.
@@ -20,7 +24,7 @@ pub struct SpillBuffer {
 
 #[derive(Debug)]
 struct Mapping {
-    bytes: MmapMut,
+    bytes: Mmap,
     file: File,
     directory: Arc<Path>,
     /// The size of the content at the start of `bytes`.
@@ -63,6 +67,19 @@ impl SpillBuffer {
         }
     }
 
+    /// Copies the bytes at `source` to the offset `destination`. The two ranges must not overlap.
+    #[inline]
+    pub fn copy_within(&mut self, source: Range<usize>, destination: usize) {
+        if let Some(mapping) = &self.mapping {
+            let bytes = self[source.clone()].to_vec();
+            if write_all_at(&mapping.file, &bytes, destination as u64).is_ok() {
+                return;
+            }
+            (self.heap, self.mapping) = (self.to_vec(), None);
+        }
+        self.heap.copy_within(source, destination);
+    }
+
     /// Keeps the first `length` bytes.
     #[inline]
     pub fn truncate(&mut self, length: usize) {
@@ -96,20 +113,20 @@ impl Mapping {
     fn append_bytes(&mut self, bytes: &[u8]) -> io::Result<()> {
         let end = self.length + bytes.len();
         if end > self.bytes.len() {
-            self.bytes = extend_and_map_file(&self.file, end - self.bytes.len() + end / 4)?;
+            self.bytes = extend_and_map_file(&self.file, end + end / 4)?;
         }
-        self.bytes[self.length..end].copy_from_slice(bytes);
+        write_all_at(&self.file, bytes, self.length as u64)?;
         self.length = end;
         Ok(())
     }
 }
 
-/// Appends `byte_count` zeros to `file`, and maps all of it. With a sparse file, a full disk would cause a signal instead of an error.
+/// Extends `file` to `byte_count` bytes, and maps all of it.
 #[allow(unsafe_code)]
-fn extend_and_map_file(mut file: &File, byte_count: usize) -> io::Result<MmapMut> {
-    io::copy(&mut io::repeat(0).take(byte_count as u64), &mut file)?;
-    // SAFETY: only this buffer has the temporary file. It never shortens it, and uses one mapping at a time.
-    unsafe { MmapMut::map_mut(file) }
+fn extend_and_map_file(file: &File, byte_count: usize) -> io::Result<Mmap> {
+    file.set_len(byte_count as u64)?;
+    // SAFETY: only this buffer has the temporary file. It never shortens it, and writes it only while it lends no slice.
+    unsafe { Mmap::map(file) }
 }
 
 impl Deref for SpillBuffer {
@@ -120,16 +137,6 @@ impl Deref for SpillBuffer {
         match &self.mapping {
             None => &self.heap,
             Some(mapping) => &mapping.bytes[..mapping.length],
-        }
-    }
-}
-
-impl DerefMut for SpillBuffer {
-    #[inline]
-    fn deref_mut(&mut self) -> &mut [u8] {
-        match &mut self.mapping {
-            None => &mut self.heap,
-            Some(mapping) => &mut mapping.bytes[..mapping.length],
         }
     }
 }
@@ -155,6 +162,28 @@ mod tests {
             assert_eq!(is_spilled, name.is_empty() && is_writable);
             let suffix = buffer.split_off(7);
             assert!(buffer[..] == expected[..7] && suffix[..] == expected[7..]);
+        }
+    }
+
+    #[test]
+    fn a_failed_write_to_existing_blocks_moves_the_content_to_the_heap() {
+        let directory = tempfile::tempdir().unwrap();
+        let changes: [(fn(&mut SpillBuffer), _); 2] = [
+            (|buffer| buffer.extend_from_slice(b"ef"), "abcdef"),
+            (|buffer| buffer.copy_within(2..4, 0), "cdcd"),
+        ];
+        for (change_content, expected) in changes {
+            for is_writable in [true, false] {
+                let mut buffer = SpillBuffer::with_capacity(0, Some(&directory.path().into()));
+                buffer.extend_from_slice(b"abcd");
+                if !is_writable {
+                    let read_only_file = File::open(std::env::current_exe().unwrap()).unwrap();
+                    buffer.mapping.as_mut().unwrap().file = read_only_file;
+                }
+                change_content(&mut buffer);
+                assert_eq!(&buffer[..], expected.as_bytes());
+                assert_eq!(buffer.get_spill_directory().is_some(), is_writable);
+            }
         }
     }
 }

@@ -202,3 +202,54 @@ fn a_report_names_a_connected_writer_whose_announced_entries_are_missing() {
     let report = hub.get("/v1/reports/site?site=camp").expect_ok();
     assert_eq!(report["unsynchronized_writers"][0]["name"], "tablet");
 }
+
+#[test]
+fn the_raise_of_the_rules_waits_for_no_device_that_has_been_absent_for_30_days() {
+    const STEP_SECONDS: i64 = 16 * 86_400;
+    let mut hub = TestNode::initialize(&["--name", "hub", "--rules-version", "5"]);
+    hub.start(&[]);
+    hub.wait_until_ready();
+    // A hub stores the clock of its contacts only once it has had one.
+    let _laptop = hub.start_member("laptop", &["reader"]);
+    wait_for_item(&hub, "laptop", json!({"connected": true}));
+    let [_tablet, mut outpost] = ["tablet", "outpost"].map(|name| {
+        let node = hub.initialize_peer();
+        let member =
+            json!({"name": name, "public_key": node.identity["public_key"], "roles": ["writer"]});
+        hub.post("/v1/members", &member).expect_ok();
+        node
+    });
+    let send_bundle = |source: &TestNode, target: &TestNode| {
+        let path = source.get_path("bundle");
+        source.run_json(&["bundle", "export", path.to_str().unwrap()]);
+        target.run_json(&["bundle", "import", path.to_str().unwrap()]);
+    };
+    outpost.start(&[]);
+    send_bundle(&hub, &outpost);
+    outpost.wait_until_ready();
+    for (index, expected) in [[true, true], [false, true], [false, false]]
+        .into_iter()
+        .enumerate()
+    {
+        if index == 0 {
+            crate::reconciliation::advance_clocks(&[&outpost], STEP_SECONDS);
+            let receipt = outpost.write(crate::support::build_receive("north", "rice", 1));
+            send_bundle(&outpost, &hub);
+            let path = format!(
+                "/v1/operations/{}?wait=confirmed",
+                receipt["id"].as_str().unwrap()
+            );
+            assert_eq!(hub.get(&path).expect_ok()["status"], "confirmed");
+        }
+        assert!(hub.terminate());
+        let offset_seconds = (index as i64 + 1) * STEP_SECONDS;
+        hub.start(&["--clock-offset-seconds", &offset_seconds.to_string()]);
+        hub.wait_until_ready();
+        let notices = hub.get("/v1/status").expect_ok()["notices"].to_string();
+        assert_eq!(
+            ["tablet", "outpost"].map(|name| notices.contains(name)),
+            expected,
+            "{notices}"
+        );
+    }
+}

@@ -57,14 +57,30 @@ fn has_flag(element: &BytesStart<'_>, name: &str) -> bool {
     matches!(find_attribute(element, name).as_deref(), Some("1" | "true"))
 }
 
+/// Returns the index of the entry that `calamine` reads for `path`: the last with that name in any case, and with either slash.
+fn find_entry(archive: &Archive<'_>, path: &str) -> Option<usize> {
+    let normalize_path = |path: &[u8]| {
+        Vec::from_iter(path.iter().map(|&byte| match byte {
+            b'\\' => b'/',
+            _ => byte.to_ascii_lowercase(),
+        }))
+    };
+    let path = normalize_path(path.as_bytes());
+    let names = archive.file_names_raw().enumerate();
+    let (index, _) = names
+        .filter(|(_, name)| normalize_path(name) == path)
+        .last()?;
+    Some(index)
+}
+
 fn visit_events(
     archive: &mut Archive<'_>,
     path: &str,
     mut visit: impl FnMut(Event<'_>) -> Result<()>,
 ) -> Result<()> {
-    let entry = archive
-        .by_name(path)
-        .with_context(|| format!("the workbook lacks {path:?}"))?;
+    let index =
+        find_entry(archive, path).with_context(|| format!("the workbook lacks {path:?}"))?;
+    let entry = archive.by_index(index)?;
     let (mut reader, mut buffer) = (
         quick_xml::Reader::from_reader(BufReader::new(entry)),
         Vec::new(),
@@ -101,11 +117,13 @@ fn find_value(
 }
 
 /// Returns the indexes of the conditional styles whose number format hides a 0.
-fn list_zero_hiding_styles(archive: &mut Archive<'_>) -> Result<BTreeSet<usize>> {
-    const STYLES_PATH: &str = "xl/styles.xml";
+fn list_zero_hiding_styles(
+    archive: &mut Archive<'_>,
+    styles_path: &str,
+) -> Result<BTreeSet<usize>> {
     let (mut indexes, mut style_count) = (BTreeSet::new(), 0_usize);
-    if archive.index_for_name(STYLES_PATH).is_some() {
-        visit_events(archive, STYLES_PATH, |event| {
+    if find_entry(archive, styles_path).is_some() {
+        visit_events(archive, styles_path, |event| {
             if let Event::Start(element) = event {
                 style_count += usize::from(element.local_name().as_ref() == "dxf");
                 if let Some(code) = find_attribute(&element, "formatCode")
@@ -141,22 +159,30 @@ impl Markup {
 
     /// Reads the worksheet `name`.
     pub fn read(archive: &mut Archive<'_>, name: &str) -> Result<Self> {
-        const WORKBOOK_PATH: &str = "xl/workbook.xml";
-        let id = find_value(archive, WORKBOOK_PATH, ["sheet", "id"], |sheet| {
+        let target = find_value(archive, "_rels/.rels", ["Relationship", "Target"], |link| {
+            find_attribute(link, "Type")
+                .is_some_and(|kind| kind.ends_with("/relationships/officeDocument"))
+        })?;
+        let target = target.context(super::ADVICE)?;
+        let workbook_path = target.strip_prefix('/').unwrap_or(&target);
+        let (directory, workbook_name) =
+            workbook_path.split_at(workbook_path.rfind('/').map_or(0, |index| index + 1));
+        let id = find_value(archive, workbook_path, ["sheet", "id"], |sheet| {
             find_attribute(sheet, "name").as_deref() == Some(name)
         })?;
         let target = find_value(
             archive,
-            "xl/_rels/workbook.xml.rels",
+            &format!("{directory}_rels/{workbook_name}.rels"),
             ["Relationship", "Target"],
             |link| find_attribute(link, "Id") == id,
         )?;
         let target = target.context(super::ADVICE)?;
-        let path = (target.strip_prefix('/')).map_or_else(|| format!("xl/{target}"), str::to_owned);
+        let path = (target.strip_prefix('/'))
+            .map_or_else(|| format!("{directory}{target}"), str::to_owned);
         // A program that writes formulas without computing them sets this.
         let has_placeholders = find_value(
             archive,
-            WORKBOOK_PATH,
+            workbook_path,
             ["calcPr", "fullCalcOnLoad"],
             |options| has_flag(options, "fullCalcOnLoad"),
         )?
@@ -164,7 +190,8 @@ impl Markup {
         let (mut markup, mut row_number, mut column_count) = (Self::default(), 0_u64, 0_usize);
         let (mut has_formula, mut has_result, mut is_in_value) = (false, false, false);
         let (mut is_text, mut conditional_columns) = (false, [0; 2]);
-        let zero_hiding_styles = list_zero_hiding_styles(archive)?;
+        let zero_hiding_styles =
+            list_zero_hiding_styles(archive, &format!("{directory}styles.xml"))?;
         visit_events(archive, &path, |event| {
             match event {
                 Event::Start(element) => match element.local_name().as_ref() {

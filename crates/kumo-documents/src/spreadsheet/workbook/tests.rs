@@ -110,6 +110,34 @@ fn assert_read(rows: &[String], suffix: &str, expected: &str) {
 }
 
 #[test]
+fn parts_may_have_any_names_to_which_the_relationships_lead() {
+    let bytes = build_workbook(&format_row("", &format_text("A")), "", 0);
+    let mut source = zip::ZipArchive::new(Cursor::new(&bytes)).unwrap();
+    for (old, new, changes_references) in [
+        ("/", "\\", false),
+        ("xl/w", "XL/W", false),
+        ("workbook.xml", "book2.xml", true),
+        ("xl/", "excel/", true),
+    ] {
+        let mut archive = zip::ZipWriter::new(Cursor::new(Vec::new()));
+        for index in 0..source.len() {
+            let mut entry = source.by_index(index).unwrap();
+            let mut content = std::io::read_to_string(&mut entry).unwrap();
+            if changes_references {
+                content = content.replace(old, new);
+            }
+            let path = str::from_utf8(entry.name_raw()).unwrap().replace(old, new);
+            archive
+                .start_file(path, SimpleFileOptions::default())
+                .unwrap();
+            archive.write_all(content.as_bytes()).unwrap();
+        }
+        let text = describe_file(&archive.finish().unwrap().into_inner());
+        assert!(text.starts_with("A ;"), "{new}: {text}");
+    }
+}
+
+#[test]
 fn cells_read_as_they_are_shown_or_are_refused() {
     let lot = format_text("A");
     for (cells, expected) in [
