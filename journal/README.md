@@ -110,6 +110,8 @@ directory and give it a line here. `scripts/check_links.py` checks that.
 - [Shipment codes and repeated deliveries](ledger/shipment-codes.md)
 - [Amending one line](ledger/amendments.md)
 - [Movements that are recorded after a count](ledger/late-records.md)
+- [Three retries that counted twice](ledger/lost-attempts.md): the flags after a wipe
+- [Holds and the spellings of a lot](ledger/lot-spellings.md)
 - [Names, and counting an import once](ledger/names-and-imports.md)
 - [Reconciliation](ledger/reconciliation.md): ordering counts and concurrent movements by time
 - [Verified clocks](ledger/verified-clocks.md): which clocks the reconciler may trust
@@ -124,6 +126,7 @@ directory and give it a line here. `scripts/check_links.py` checks that.
 - [Stalled and abandoned API clients](interfaces/api-limits.md)
 - [What the library exposes](interfaces/library-surface.md)
 - [Console: redraws, taps and paging](interfaces/console-redraw-and-paging.md)
+- [Console: results that nobody has seen](interfaces/console-unseen-results.md)
 - [CSV rows with two readings](interfaces/ambiguous-csv.md)
 - [The crew's jobs: waybills, imports, stocktakes, amendments and exports](interfaces/crew-jobs.md)
 - [A second trial of the crew's week](interfaces/crew-trial.md)
@@ -166,3 +169,4 @@ Each bug has a file with its cause, its fix and its test.
 
 - [Bugs found up to release 0.3.0](bugs/README.md)
 - [Bugs found in release 0.3.0 and on the way to 0.4.0](bugs/0.3.0/README.md)
+- [Five smaller bugs of release 0.4.0](bugs/0.4.0/small-fixes.md)

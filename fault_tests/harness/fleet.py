@@ -22,8 +22,8 @@ class Fleet:
         self.nodes.append(Node(self.root, name, binary=binary or self.device_binary, uses_quic=False))
         return self.nodes[-1]
 
-    def start_hub(self, binary=BINARY):
-        self.hub = self.create_node("hub", binary).initialize().start_process().wait_until_ready()
+    def start_hub(self, binary=BINARY, init_arguments=()):
+        self.hub = self.create_node("hub", binary).initialize(None, *init_arguments).start_process().wait_until_ready()
         self.hubs = [self.hub]
 
     def enrol_device(self, name, sites=None, roles=("writer",), relay=None, member_name=None, binary=None):
@@ -149,13 +149,13 @@ class Fleet:
         self.check_stock(site, item, shelf_quantity)
 
 
-def run_fleet_scenario(scenario, hub_binary=BINARY, device_binary=BINARY):
+def run_fleet_scenario(scenario, hub_binary=BINARY, device_binary=BINARY, init_arguments=()):
     """Runs `scenario(fleet)` on a fleet that has only its hub."""
 
     def start_scenario(root):
         fleet = Fleet(root)
         fleet.device_binary = device_binary
-        fleet.start_hub(hub_binary)
+        fleet.start_hub(hub_binary, init_arguments)
         return scenario(fleet)
 
     run_scenario(start_scenario)

@@ -12,15 +12,13 @@ from fault_tests.harness.aging import advance_short_periods
 from fault_tests.harness.clocks import advance_clocks
 from fault_tests.harness.fleet import run_fleet_scenario
 from fault_tests.harness.operations import build_stock
-from fault_tests.harness.options import IS_CONTROL, OLD_BINARIES
+from fault_tests.harness.options import IS_CONTROL
 from fault_tests.harness.scenario import check_condition
-from fault_tests.harness.upgrades import upgrade_node
 from fault_tests.harness.waiting import PLANNING_SECONDS, wait_until
 
 
 def run_test(fleet):
     hub = fleet.hub
-    upgrade_node(hub)
     tablet = fleet.add_device("tablet")
     hub.write_confirmed(build_stock("receive", "north", "rice", 100))
     fleet.connect(tablet, idle_seconds=0)
@@ -54,4 +52,4 @@ def run_test(fleet):
     check_condition(row["quantity"] == 95 or row.get("needs_recount"), f"the shelf has 95, and the row is {row}")
 
 
-run_fleet_scenario(run_test, OLD_BINARIES["0.3.0"])
+run_fleet_scenario(run_test, init_arguments=("--rules-version", "5"))

@@ -88,6 +88,7 @@ impl OfflineWriter {
             membership: &Default::default(),
             can_write: &|_| true,
             lost_attempt_time_ms: None,
+            lost_attempt_checkpoint_count: 0,
             corrected_time_ms: None,
             may_lack_own_writes: false,
             restrictions: &[],

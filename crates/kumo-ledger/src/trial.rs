@@ -37,6 +37,7 @@ fn precheck_entry(
         membership: reader.chain().membership(),
         can_write: &|name| reader.chain().membership().can_write(name),
         lost_attempt_time_ms: None,
+        lost_attempt_checkpoint_count: 0,
         corrected_time_ms: None,
         may_lack_own_writes: false,
         restrictions: &[],

@@ -31,6 +31,8 @@ pub struct WriterView<'a> {
     /// Set if the write may repeat an attempt that was lost or never saved: the latest time of that attempt, by the
     /// clock that stamps the entry.
     pub lost_attempt_time_ms: Option<i64>,
+    /// The number of checkpoints that are known to precede that attempt.
+    pub lost_attempt_checkpoint_count: u64,
     /// The checkpoint count from which the writer has had the writer role without interruption, and has lost no write.
     pub writer_role_start: u64,
     /// Returns an operation of the latest view. It fails with [`ViewError::Pruned`] if the node no longer stores it.

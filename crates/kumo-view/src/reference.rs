@@ -279,6 +279,7 @@ impl<'a> Replay<'a> {
             membership: &Default::default(),
             can_write: &|_| true,
             lost_attempt_time_ms: None,
+            lost_attempt_checkpoint_count: 0,
             corrected_time_ms: None,
             may_lack_own_writes: false,
             restrictions: &[],

@@ -50,6 +50,7 @@ pub struct WriteGuard<'a> {
     clock_offset_ms: i64,
     may_lack_own_writes: bool,
     lost_attempt_time_ms: Option<i64>,
+    lost_attempt_checkpoint_count: u64,
     corrected_time_ms: Option<i64>,
     restrictions: Arc<[crate::Restriction]>,
     writer_role_start: u64,
@@ -95,6 +96,7 @@ impl<'a> WriteGuard<'a> {
             clock_offset_ms: 0,
             may_lack_own_writes,
             lost_attempt_time_ms: None,
+            lost_attempt_checkpoint_count: 0,
             corrected_time_ms: None,
             restrictions: shared.restrictions.read().clone(),
             writer_role_start: readers[0].find_writer_role_start(&header.writer),
@@ -239,9 +241,10 @@ impl<'a> WriteGuard<'a> {
         self.timestamp_ms = timestamp_ms;
     }
 
-    /// Sets [`WriterView::lost_attempt_time_ms`] for the next entries, which is `None` at first.
-    pub fn set_lost_attempt_time_ms(&mut self, time_ms: Option<i64>) {
-        self.lost_attempt_time_ms = time_ms;
+    /// Sets [`WriterView::lost_attempt_time_ms`] and [`WriterView::lost_attempt_checkpoint_count`] for the next entries.
+    pub fn set_lost_attempt(&mut self, time_ms: i64, checkpoint_count: u64) {
+        self.lost_attempt_time_ms = Some(time_ms);
+        self.lost_attempt_checkpoint_count = checkpoint_count;
     }
 
     /// Sets [`WriterView::corrected_time_ms`] for the next entries, which is `None` at first.
@@ -417,6 +420,7 @@ impl<'a> WriteGuard<'a> {
             has_unconfirmed_clock: self.has_unconfirmed_clock,
             may_lack_own_writes: self.may_lack_own_writes,
             lost_attempt_time_ms: self.lost_attempt_time_ms,
+            lost_attempt_checkpoint_count: self.lost_attempt_checkpoint_count,
             corrected_time_ms: self.corrected_time_ms,
             restrictions: &self.restrictions,
             writer_role_start: self.writer_role_start,

@@ -1,5 +1,8 @@
 //! A device whose wall clock is wrong dates its entries by the time that it has from the hubs.
 
+use kumo_ledger::Ledger;
+use kumo_node::{DataDirectory, Node, NodeOptions};
+use kumo_view::{Application, ViewKind};
 use serde_json::Value;
 
 use crate::reconciliation::{advance_clocks, wait_for_clock_sample};
@@ -103,5 +106,45 @@ fn a_new_device_behind_a_wrong_hub_takes_the_time_of_the_other_hubs() {
     assert_eq!(
         tablet.get("/v1/status").body["notices"],
         Value::Array(Vec::new())
+    );
+}
+
+#[test]
+fn a_clock_entry_has_evidence_although_the_previous_entry_had_the_same() {
+    let mut hub = TestNode::start_with_rules(6);
+    assert!(hub.terminate());
+    let directory =
+        DataDirectory::new(hub.data_directory()).with_runtime_directory(hub.get_path(""));
+    let mut options = NodeOptions::default();
+    options.settings.listen = "127.0.0.1:0".parse().ok();
+    options.settings.discovery = Some(false);
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let node = Node::start(&directory, Ledger, options).unwrap();
+        let timeout = std::time::Duration::from_secs(80);
+        node.wait_for_view(ViewKind::Latest, timeout, |_| true)
+            .await
+            .unwrap();
+        let operations = vec![Ledger.build_clock_operation(6).unwrap(); 2];
+        node.write_operations(operations, Default::default())
+            .await
+            .unwrap();
+        node.shutdown().await.unwrap();
+    });
+    hub.start(&[]);
+    hub.wait_until_ready();
+    let history = hub.get_items("/v1/history");
+    let operations = history
+        .as_array()
+        .unwrap()
+        .iter()
+        .map(|entry| &entry["operation"]);
+    let entries =
+        Vec::from_iter(operations.filter(|operation| operation["type"] == "clock.verify"));
+    assert!(
+        entries.len() >= 2
+            && entries
+                .iter()
+                .all(|entry| !entry["observed_clock"].is_null()),
+        "{entries:?}"
     );
 }

@@ -12,6 +12,11 @@ use crate::rows::{RECORDING_MARGIN_SECONDS, RecountCauses, StockKey, StockRow, T
 use crate::rules::{describe_stock, quote_name};
 use crate::{MAX_CLOCK_DIFFERENCE_SECONDS, MAX_RECORDING_DELAY_SECONDS, tag};
 
+/// Whether the last count of `row` follows `time`, and has cleared a flag.
+fn is_recounted_since(row: &StockRow, time: u64) -> bool {
+    row.counted_at() > Some(time) && row.last_count.has_doubtful_history()
+}
+
 impl Preparer<'_> {
     /// Records the counts of each row of `movement`, and whether the last one includes it.
     pub(super) fn observe_stock(&mut self, movement: &mut Movement<'_>, observed: &mut Observed) {
@@ -56,9 +61,15 @@ impl Preparer<'_> {
                 && delta != 0
             {
                 observed.recount_causes |= Observed::LOST_ATTEMPT_MARK;
-                let is_prompt = is_protected_claim(self);
-                if self.may_include_lost_attempt(&row, delta, max_time, is_prompt) {
-                    observed.recount_causes |= RecountCauses::UNCERTAIN_TIME;
+                if self.may_include_lost_attempt(&row, delta, max_time) {
+                    // A recount that found no variance leaves the shares valid, so their holders continue.
+                    let has_valid_shares = row.last_count.variance() == 0
+                        && is_recounted_since(&row, max_time)
+                        && is_protected_claim(self);
+                    observed.recount_causes |= match has_valid_shares {
+                        true => RecountCauses::REQUESTED,
+                        false => RecountCauses::UNCERTAIN_TIME,
+                    };
                 }
             }
             if let Some(occurred_at) = options.occurred_at.filter(|_| row.was_counted()) {
@@ -116,36 +127,38 @@ impl Preparer<'_> {
     }
 
     /// Whether a count of `row` may include a change of `delta` that was first recorded at or before `max_time`.
-    /// With `is_prompt`, the change is a claim of protected stock.
-    fn may_include_lost_attempt(
-        &self,
-        row: &StockRow,
-        delta: i64,
-        max_time: u64,
-        is_prompt: bool,
-    ) -> bool {
+    fn may_include_lost_attempt(&self, row: &StockRow, delta: i64, max_time: u64) -> bool {
         let variance = row.last_count.variance();
-        // Earlier rules stored no variance of the counts before the last.
-        let (periods, first_period) = (
-            &self.executor.context.writer.periods,
-            self.executor.period - 1,
-        );
-        let is_raise_recent = (self
-            .view
-            .membership
-            .find_raise_count(crate::RULES_VERSION_6))
-        .is_some_and(|count| periods.find_period(count) >= first_period);
-        let may_precede_earlier_count = row.last_count.may_earlier_count_include(delta)
-            || (is_raise_recent && row.count_since(row.counts, first_period) > 1);
-        if row.counted_at() > Some(max_time) && row.last_count.has_doubtful_history() {
+        let may_precede_earlier_count =
+            row.last_count.may_earlier_count_include(delta) || self.may_hide_earlier_count(row);
+        if is_recounted_since(row, max_time) {
             // The count includes a larger outflow only together with an inflow, which then sets the flag.
             return (variance != 0 && (delta > 0 || variance <= delta))
-                // A flag stops a protected row, so a recount must end the flags of claims. Their goods leave only after a response.
-                || (may_precede_earlier_count && (variance != 0 || !is_prompt));
+                || may_precede_earlier_count;
         }
         may_precede_earlier_count
             || (row.last_count.get_included_changes())
                 .is_some_and(|[min, max]| (min..=max).contains(&delta))
+    }
+
+    /// Whether `row` may have had a count after a lost attempt, and another that replaced it before rules version 6.
+    /// Those rules stored no variance of the first.
+    fn may_hide_earlier_count(&self, row: &StockRow) -> bool {
+        let Some(raise_count) = (self.view.membership).find_raise_count(crate::RULES_VERSION_6)
+        else {
+            return false;
+        };
+        // The counters cover two periods.
+        let first_period = self.executor.period - 1;
+        let is_raise_recent = self
+            .executor
+            .context
+            .writer
+            .periods
+            .find_period(raise_count)
+            >= first_period;
+        (is_raise_recent && row.count_since(row.counts, first_period) > 1)
+            || (row.was_counted() && self.view.lost_attempt_checkpoint_count < raise_count)
     }
 
     pub(super) fn observe_count(&mut self, count: &mut Count<'_>, observed: &mut Observed) {

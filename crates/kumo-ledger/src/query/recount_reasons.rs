@@ -41,7 +41,7 @@ const MESSAGES: &[(RecountCauses, &str)] = &[
     ),
     (
         RecountCauses::REQUESTED,
-        "The writer of an entry asked for a recount, or a device that could take these goods was removed or restored.",
+        "The writer of an entry asked for a recount, or a device that could take these goods was removed, wiped or restored.",
     ),
     (
         RecountCauses::EXCESS_GOODS,

@@ -285,6 +285,7 @@ impl Fleet {
             membership: &view.membership,
             can_write: &|name| view.membership.can_write(name),
             lost_attempt_time_ms: None,
+            lost_attempt_checkpoint_count: 0,
             corrected_time_ms: None,
             may_lack_own_writes: disk.is_suspended,
             restrictions: match disk.is_suspended {

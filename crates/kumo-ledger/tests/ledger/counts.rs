@@ -328,12 +328,12 @@ fn flag_protected_row() -> View {
 }
 
 #[test]
-fn a_recount_without_a_variance_ends_the_flags_of_protected_claims() {
+fn after_a_recount_without_a_variance_a_protected_claim_sets_a_flag_that_stops_no_share() {
     assert_eq!(
         issue_after_counts(&mut flag_protected_row(), &[70, 60, 20]),
         [
             (60, RecountCauses::UNCERTAIN_TIME),
-            (50, RecountCauses::empty()),
+            (50, RecountCauses::REQUESTED),
             (10, RecountCauses::UNCERTAIN_TIME)
         ]
     );
@@ -424,8 +424,7 @@ fn a_retry_after_the_recount_of_a_flagged_row_flags_it_again() {
 }
 
 #[test]
-#[should_panic(expected = "the retry has no flag")]
-fn known_issue_a_retried_claim_whose_goods_have_left_counts_twice_after_a_recount() {
+fn a_retried_claim_whose_goods_have_left_flags_its_row_after_a_recount() {
     let (_, causes) = issue_after_counts(&mut flag_protected_row(), &[60])[0];
     assert!(!causes.is_empty(), "the retry has no flag");
 }

@@ -138,6 +138,7 @@ impl View {
             membership: &self.membership,
             can_write: &|name| self.revoked_writer != Some(name),
             lost_attempt_time_ms: self.lost_attempt_time_ms,
+            lost_attempt_checkpoint_count: 0,
             corrected_time_ms: None,
             may_lack_own_writes: false,
             restrictions: &[],

@@ -27,6 +27,9 @@ const ACCEPTED_VIEW_SUFFIX: &[u8] = b"a";
 /// The key suffix of the record with the wall time at which the node accepted writes again after its last loss.
 const RESUME_TIME_SUFFIX: &[u8] = b"t";
 
+/// The key suffix of the record of [`read_surviving_count`].
+const SURVIVING_COUNT_SUFFIX: &[u8] = b"s";
+
 /// The key suffix of the record that no hub has agreed with the clock of the resume time.
 const UNVERIFIED_TIME_SUFFIX: &[u8] = b"u";
 
@@ -55,6 +58,7 @@ impl LossKind {
             RecordChange::put(&RecordKind::DataLoss.build_key(&[]), Vec::new()),
             self.build_record(),
             RecordChange::delete(&RecordKind::PendingLoss.build_key(ACCEPTED_VIEW_SUFFIX)),
+            RecordChange::delete(&RecordKind::PendingLoss.build_key(SURVIVING_COUNT_SUFFIX)),
             build_barrier_deletion(),
         ]
     }
@@ -87,6 +91,12 @@ pub(super) fn has_abandoned_checkpoints(storage: &Storage) -> bool {
 /// The wall time at which the node accepted writes again after it last lost some. No lost write is later.
 pub(super) fn read_resume_time_ms(storage: &Storage) -> Option<i64> {
     RecordKind::PendingLoss.read(storage, RESUME_TIME_SUFFIX)
+}
+
+/// The index of the checkpoint that confirmed the last entry of the member from before its last loss, or 0.
+/// The lost writes follow that entry.
+pub(super) fn read_surviving_count(storage: &Storage) -> Option<u64> {
+    RecordKind::PendingLoss.read(storage, SURVIVING_COUNT_SUFFIX)
 }
 
 /// Whether a sample shows that `time` is close to a hub's, after any correction.
@@ -142,13 +152,27 @@ impl LossRecovery {
             .map(|suffix| RecordKind::PendingLoss.build_key(suffix));
         let time = context.env.time();
         let is_verified = agrees_with_hub(time);
-        let changes = vec![
+        let mut changes = vec![
             RecordChange::put(&time_key, codec::encode(&time.compute_timestamp_ms())),
             match is_verified {
                 true => RecordChange::delete(&unverified_key),
                 false => RecordChange::put(&unverified_key, Vec::new()),
             },
         ];
+        // Later, the chain also has entries from after the loss.
+        if !self.has_unverified_time && read_surviving_count(&context.storage).is_none() {
+            let logs = context
+                .storage
+                .chain()
+                .logs()
+                .iter_writer_logs(context.env.key());
+            let count = logs
+                .map(|(_, state)| state.checkpoint_index)
+                .max()
+                .unwrap_or(0);
+            let key = RecordKind::PendingLoss.build_key(SURVIVING_COUNT_SUFFIX);
+            changes.push(RecordChange::put(&key, codec::encode(&count)));
+        }
         let is_stored = context.storage.change_records(changes).is_ok();
         if is_stored {
             self.has_unverified_time = !is_verified;

@@ -187,8 +187,12 @@ impl LocalWriter {
         }
         let mut evidence_schedule = self.evidence_schedule;
         let now_ms = env.time().compute_timestamp_ms();
-        guard.set_lost_attempt_time_ms(requests.find_lost_attempt_time_ms(storage, now_ms));
+        requests.describe_lost_attempt(storage, &mut guard, now_ms);
         let attach_evidence = |operation: &[u8], clock| {
+            // Its evidence is all that such an entry records. Another write may just have carried the same.
+            if view.application().is_clock_operation(operation) {
+                evidence_schedule = kumo_clock::EvidenceSchedule::default();
+            }
             evidence_schedule.attach_if_due(head.log, clock, |evidence| {
                 view.application()
                     .attach_clock_evidence(operation, evidence)

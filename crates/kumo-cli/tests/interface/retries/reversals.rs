@@ -10,6 +10,49 @@ fn count_reversals(node: &TestNode, first_position: u64) -> usize {
         .count()
 }
 
+/// Makes the views forget the keys of `device`, stops `hub`, and wipes `device`. Returns the relay from which it has
+/// caught up, and the length of the order.
+fn wipe_device_without_hub(hub: &mut TestNode, device: &mut TestNode) -> (TestNode, u64) {
+    // A row of fingerprints drops its old ones only at a later request in that row.
+    for index in 0..600 {
+        let operation = json!({"type": "kv.put", "key": "key", "value": index});
+        post_with_key(device, &format!("later-{index}"), &operation).expect_ok();
+    }
+    device.wait_for_same_view(hub);
+    assert!(device.terminate());
+    hub.write_until_snapshot();
+    let relay = hub.start_member("relay", &["writer"]);
+    let length = hub.get("/v1/digest").body["length"].as_u64().unwrap();
+    assert!(hub.terminate());
+    std::fs::remove_dir_all(device.data_directory().join("data")).unwrap();
+    device.start(&["--peer", &relay.listen_address]);
+    device.wait_until_ready();
+    (relay, length)
+}
+
+#[test]
+fn the_retry_of_a_count_under_a_forgotten_key_flags_its_row() {
+    let (mut hub, mut device) = start_pair("6", &[]);
+    device.write(build_receive("north", "rice", 100));
+    let count = json!({"type": "stock.count", "site": "north", "item": "rice", "counted": 90, "observed_quantity": 100});
+    post_with_key(&device, "count", &count).expect_ok();
+    device.write(build_receive("north", "rice", 10));
+    let (_relay, _) = wipe_device_without_hub(&mut hub, &mut device);
+    post_with_key(&device, "count", &count).expect_ok();
+    hub.start(&[]);
+    hub.wait_until_ready();
+    device.reconnect(&hub);
+    let row = &hub.get_items("/v1/stock?item=rice&site=north")[0];
+    let reasons = crate::audit::list_fields(row["recount_reasons"].as_array().unwrap(), "code");
+    assert!(
+        reasons
+            .as_array()
+            .unwrap()
+            .contains(&json!("possible_retry")),
+        "{row}"
+    );
+}
+
 #[test]
 fn a_retry_that_no_view_recognizes_is_reversed_after_the_reload_of_keys() {
     let (mut hub, mut device) = start_pair("6", &[]);
@@ -27,20 +70,7 @@ fn a_retry_that_no_view_recognizes_is_reversed_after_the_reload_of_keys() {
     };
     post_with_key(&device, "first", &rice).expect_ok();
     post_lines(&device);
-    // A row of fingerprints drops its old ones only at a later request in that row.
-    for index in 0..600 {
-        let operation = json!({"type": "kv.put", "key": "key", "value": index});
-        post_with_key(&device, &format!("later-{index}"), &operation).expect_ok();
-    }
-    device.wait_for_same_view(&hub);
-    assert!(device.terminate());
-    hub.write_until_snapshot();
-    let relay = hub.start_member("relay", &["writer"]);
-    let first_position = hub.get("/v1/digest").body["length"].as_u64().unwrap();
-    assert!(hub.terminate());
-    std::fs::remove_dir_all(device.data_directory().join("data")).unwrap();
-    device.start(&["--peer", &relay.listen_address]);
-    device.wait_until_ready();
+    let (relay, first_position) = wipe_device_without_hub(&mut hub, &mut device);
 
     post_with_key(&device, "first", &rice).expect_ok();
     post_lines(&device);

@@ -25,7 +25,10 @@ pub(super) use self::{
     earlier_attempts::{has_earlier_attempt, has_reloaded_short_tag},
     issued_key::IssuedKey,
 };
-use super::{pending_loss::read_resume_time_ms, writer::Write};
+use super::{
+    pending_loss::{read_resume_time_ms, read_surviving_count},
+    writer::Write,
+};
 use crate::{
     Idempotency, RequestError,
     context::{records::RecordKind, storage::ChainStorage},
@@ -146,14 +149,24 @@ impl RequestEncoder {
         Ok((operation.into(), Some(request)))
     }
 
-    /// Returns [`WriterView::lost_attempt_time_ms`](kumo_view::WriterView::lost_attempt_time_ms) for a write at `now_ms`.
-    pub fn find_lost_attempt_time_ms(&self, storage: &ChainStorage, now_ms: i64) -> Option<i64> {
+    /// Tells `guard` if its write, at `now_ms`, may repeat an attempt that was lost or never saved.
+    pub fn describe_lost_attempt(
+        &self,
+        storage: &ChainStorage,
+        guard: &mut WriteGuard<'_>,
+        now_ms: i64,
+    ) {
         match self {
-            Self::Unkeyed | Self::Issued(_) => None,
-            Self::IssuedEarlier(_) => Some(now_ms),
-            // The node would have kept the key of a lost attempt for that long.
-            Self::Client(_) => read_resume_time_ms(storage)
-                .filter(|time_ms| now_ms - time_ms <= records::IDEMPOTENCY_LIFETIME_MS),
+            Self::Unkeyed | Self::Issued(_) => {}
+            Self::IssuedEarlier(key) => guard.set_lost_attempt(now_ms, key.checkpoint_count),
+            Self::Client(_) => {
+                // The node would have kept the key of a lost attempt for that long.
+                if let Some(time_ms) = read_resume_time_ms(storage)
+                    && now_ms - time_ms <= records::IDEMPOTENCY_LIFETIME_MS
+                {
+                    guard.set_lost_attempt(time_ms, read_surviving_count(storage).unwrap_or(0));
+                }
+            }
         }
     }
 
