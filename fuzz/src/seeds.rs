@@ -12,7 +12,7 @@ use kumo_log::{
 use kumo_replica::{BranchRequest, Destination, RpcMessage, RpcRequest, SignedRequest};
 use kumo_replica::{Reply, Request};
 use kumo_store::snapshot::{RowChunker, SnapshotStore};
-use kumo_sync::replication::{Envelope, Message};
+use kumo_sync::replication::{Envelope, Message, TopicMessage, admission::AdmissionMessage};
 
 use crate::compression::{generate_entry_streams, generate_row_actions, generate_row_streams};
 use crate::disk::FIRST_AGED_SELECTOR;
@@ -92,6 +92,12 @@ pub fn generate_seeds() -> BTreeMap<&'static str, Vec<Vec<u8>>> {
         (network.sent_messages.iter()).map(|bytes| ((bytes[1], bytes.len() / 16), bytes.to_vec()));
     let mut messages: Vec<_> = messages.collect::<BTreeMap<_, _>>().into_values().collect();
     messages.extend(read_fixture_messages());
+    // The sample network has no backlog.
+    let admission_messages = [
+        AdmissionMessage::UploadPaused(true),
+        AdmissionMessage::Backlog(u64::MAX),
+    ];
+    messages.extend(admission_messages.map(|message| message.to_message().encode().to_vec()));
     let edits = || (0..48).map(|index| encode_step(index, &[index / 2, index * 5, 0, 1]));
     let list_selectors = || (0..48).chain(FIRST_AGED_SELECTOR..FIRST_AGED_SELECTOR + 48);
     let frames = [

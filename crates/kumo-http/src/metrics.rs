@@ -111,6 +111,11 @@ fn register_size_gauges(registry: &mut Registry, status: &Status) {
             status.own_unconfirmed_count,
         ),
         (
+            "fleet_backlog_entries",
+            "Unconfirmed entries that the camps have announced to all hubs",
+            status.fleet_backlog_count,
+        ),
+        (
             "staged_entries",
             "Entries that wait for their dependencies",
             status.staged_entry_count,

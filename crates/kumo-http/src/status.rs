@@ -123,6 +123,9 @@ pub struct Status {
     /// The merge of this node's site. A hub lists up to 8 merges, those with the largest uploads first.
     #[serde(default)]
     pub merges: Vec<SiteMerge>,
+    /// On a hub, about how many unconfirmed entries the camps have announced to all hubs together. 0 on a device.
+    #[serde(default)]
+    pub fleet_backlog_count: u64,
     /// The unconfirmed entries that this node wrote.
     pub own_unconfirmed_count: u64,
     /// The entries that wait for their dependencies.
@@ -226,6 +229,7 @@ pub async fn collect_status(node: &Node, kind: ViewKind) -> ApiResult<(Status, L
         }),
         merges: replica.merges.into_iter().map(SiteMerge::from).collect(),
         own_unconfirmed_count: replica.own_unconfirmed_count,
+        fleet_backlog_count: replica.fleet_backlog_count,
         staged_entry_count: replica.staged_entry_count,
         seconds_since_hub_contact: (replica.last_hub_contact_ms).map(|contact_ms| {
             node.read_wall_clock_ms().saturating_sub(contact_ms).max(0) as f64 / 1000.0

@@ -295,6 +295,13 @@ fn explain_state(status: &Status) -> Vec<String> {
         ));
     }
     sentences.extend(status.merges.iter().map(describe_merge));
+    // The merges name only the sites of the largest uploads.
+    if status.merges.len() > 1 && status.fleet_backlog_count > 0 {
+        sentences.push(format!(
+            "All sites together have about {} entries left to confirm.",
+            HumanCount(status.fleet_backlog_count)
+        ));
+    }
     match (&status.confirmation_wait, &status.leader) {
         (Some(cause), _) => sentences.push(format!("Confirmation is waiting: {cause}.")),
         (None, Some(leader)) => {

@@ -1,0 +1,90 @@
+//! Backlogs that arrive faster than the hubs confirm them.
+
+use kumo_sim::{Cluster, NodeId, Violation, WriteId};
+
+use crate::support::*;
+
+const HUB_COUNT: usize = 5;
+const DEVICE: NodeId = HUB_COUNT;
+const BACKLOG_ENTRIES: u64 = 30_000;
+/// A hub's share is 4.4 MB of the backlog's entries, and a batch is 1 MiB.
+const MAX_ADMITTED_ENTRIES: u64 = 6_000;
+
+/// Has the offline device save [`BACKLOG_ENTRIES`] values of 1 KiB, which compress to half of that. It then reaches only
+/// one follower. Returns that follower and the last write.
+fn start_upload() -> Result<(Cluster, NodeId, WriteId), Violation> {
+    let mut cluster = start_cluster(HUB_COUNT, 1)?;
+    let mut write = confirm_write(&mut cluster, DEVICE)?;
+    cluster.isolate_nodes(&[DEVICE]);
+    run_seconds(&mut cluster, 30)?;
+    let format_operation = |index: u64| {
+        let words = (0..16).map(|word| (index * 16 + word).to_le_bytes());
+        let value: String =
+            (words.map(|word| kumo_log::Hash::compute("value", &[&word]).to_string())).collect();
+        format!(r#"{{"type":"kv.put","key":"k","value":"{value}"}}"#)
+    };
+    for start in (0..BACKLOG_ENTRIES).step_by(500) {
+        let operations = Vec::from_iter((start..start + 500).map(format_operation));
+        write = save_operations(&mut cluster, DEVICE, &operations)?;
+    }
+    let hub = (find_leader(&cluster) + 1) % HUB_COUNT;
+    cluster.heal_network();
+    for other in (0..HUB_COUNT).filter(|other| *other != hub) {
+        cluster.block_direction(DEVICE, other);
+        cluster.block_direction(other, DEVICE);
+    }
+    cluster.set_uplink_rate(DEVICE, 4_000_000);
+    cluster.run_until(TIMEOUT, |cluster| {
+        get_status(cluster, hub).unconfirmed_entry_count > 0
+    })?;
+    Ok((cluster, hub, write))
+}
+
+fn get_counter(cluster: &Cluster, node: NodeId, name: &str) -> u64 {
+    let counters = get_status(cluster, node).counters;
+    counters.iter().find(|(other, _)| *other == name).unwrap().1
+}
+
+#[test]
+fn a_backlog_waits_on_its_device_while_the_majority_is_paused() -> TestResult {
+    let (mut cluster, hub, write) = start_upload()?;
+    let majority = [2, 3, 4].map(|offset| (hub + offset) % HUB_COUNT);
+    majority.iter().for_each(|node| cluster.pause_node(*node));
+    let anchor_count = get_counter(&cluster, hub, "anchors_written");
+    run_seconds(&mut cluster, 8)?;
+    let status = get_status(&cluster, hub);
+    assert!(!status.has_quorum);
+    assert!(
+        status.unconfirmed_entry_count < MAX_ADMITTED_ENTRIES,
+        "the hub holds {} entries",
+        status.unconfirmed_entry_count
+    );
+    assert_eq!(get_counter(&cluster, hub, "anchors_written"), anchor_count);
+    // The whole backlog has 16 MB.
+    let sent_bytes = get_counter(&cluster, DEVICE, "uplink_message_bytes_sent");
+    assert!(sent_bytes < 10_000_000, "{sent_bytes} bytes were sent");
+    let other_hub = (hub + 1) % HUB_COUNT;
+    let backlog_count = get_status(&cluster, other_hub).fleet_backlog_count;
+    assert!(backlog_count > BACKLOG_ENTRIES - MAX_ADMITTED_ENTRIES);
+
+    majority
+        .iter()
+        .try_for_each(|node| cluster.resume_node(*node))?;
+    wait_until_confirmed(&mut cluster, write)?;
+    run_seconds(&mut cluster, 2)?;
+    assert_eq!(get_status(&cluster, other_hub).fleet_backlog_count, 0);
+    finish_scenario(&mut cluster)
+}
+
+#[test]
+fn a_hub_takes_the_whole_backlog_in_an_outage() -> TestResult {
+    let (mut cluster, hub, write) = start_upload()?;
+    let start_length = cluster.chain().confirmed_length();
+    cluster.isolate_nodes(&[hub, DEVICE]);
+    cluster.run_until(TIMEOUT, |cluster| {
+        let held_count = get_status(cluster, hub).unconfirmed_entry_count;
+        held_count + cluster.chain().confirmed_length() >= start_length + BACKLOG_ENTRIES
+    })?;
+    assert!(!cluster.is_confirmed(write));
+    finish_scenario(&mut cluster)
+}
