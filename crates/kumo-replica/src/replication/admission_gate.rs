@@ -17,7 +17,7 @@ use kumo_view::{ViewHandle, ViewKind};
 use super::entry_receiver::ReceivedBatch;
 use crate::context::{confirmers::ConfirmerRole, environment::Environment};
 
-/// The fleet is under load from this fraction of the window on.
+/// The fleet is under load from this fraction of the window on, and while large entries wait for credit.
 const LOADED_WINDOW_DIVISOR: u64 = 16;
 
 /// What becomes of a batch. The flags say which of its runs are stored at once.
@@ -53,6 +53,7 @@ impl AdmissionGate {
 
     pub fn is_fleet_loaded(&self, peers: &Peers) -> bool {
         peers.get_fleet_backlog() >= self.queue.window() / LOADED_WINDOW_DIVISOR
+            || !self.queue.is_empty()
     }
 
     pub fn update_role(&mut self, role: ConfirmerRole, view: &ViewHandle, has_view: bool) {

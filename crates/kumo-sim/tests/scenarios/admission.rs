@@ -35,7 +35,7 @@ fn start_upload() -> Result<(Cluster, NodeId, WriteId), Violation> {
     }
     cluster.set_uplink_rate(DEVICE, 4_000_000);
     cluster.run_until(TIMEOUT, |cluster| {
-        get_status(cluster, hub).unconfirmed_entry_count > 0
+        get_status(cluster, hub).fleet_backlog_count > 0
     })?;
     Ok((cluster, hub, write))
 }
