@@ -21,8 +21,8 @@ type Work = Box<dyn FnOnce() -> LocalWork + Send>;
 pub(super) struct ComputePools {
     /// For work that confirmation or other nodes wait for.
     pub urgent: ComputePool,
-    /// For decoding the camps' backlogs, which votes must not wait for.
-    pub admission: ComputePool,
+    /// For the camps' backlogs and downloads, which votes must not wait for.
+    pub bulk: ComputePool,
     /// For work that only the view waits for.
     pub view: ComputePool,
 }
@@ -33,14 +33,14 @@ impl ComputePools {
         let urgent_count = core_count.min(MAX_URGENT_THREAD_COUNT);
         Self {
             urgent: ComputePool::new(shared, Priority::Normal, urgent_count),
-            admission: ComputePool::new(shared, Priority::Normal, urgent_count.div_ceil(2)),
+            bulk: ComputePool::new(shared, Priority::Bulk, urgent_count),
             view: ComputePool::new(shared, Priority::View, 1),
         }
     }
 
     /// Waits for the work that is running. The node must have been stopped.
     pub fn join_threads(self) {
-        for pool in [self.urgent, self.admission, self.view] {
+        for pool in [self.urgent, self.bulk, self.view] {
             drop(pool.sender);
             // A panic has already been recorded as the node's failure.
             pool.threads
@@ -99,7 +99,11 @@ impl ComputePool {
                 shared.inbox.push_local(result);
             }
         };
-        match spawn_thread(&self.shared, "kumo-compute", self.priority, run_work) {
+        let name = match self.priority {
+            Priority::Bulk => "kumo-bulk",
+            _ => "kumo-compute",
+        };
+        match spawn_thread(&self.shared, name, self.priority, run_work) {
             Ok(thread) => self.threads.push(thread),
             Err(error) => tracing::warn!(%error, "continuing with fewer compute threads"),
         }

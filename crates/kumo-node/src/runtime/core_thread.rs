@@ -124,7 +124,7 @@ impl Core {
                 };
                 let pool = match job {
                     MessageJob::Urgent(_) => &mut self.compute_pools.urgent,
-                    MessageJob::ForAdmission(_) => &mut self.compute_pools.admission,
+                    MessageJob::ForAdmission(_) => &mut self.compute_pools.bulk,
                     MessageJob::ForView(_) => &mut self.compute_pools.view,
                 };
                 pool.submit_work(move || LocalWork::PreparedMessage {
@@ -252,10 +252,13 @@ impl Core {
                 }
                 Output::Sync(job) => drop(self.sync_sender.send(job)),
                 Output::Job(job) => drop(self.job_sender.send(job)),
-                Output::Compute(job) => self
-                    .compute_pools
-                    .urgent
-                    .submit_work(|| LocalWork::Input(Input::JobFinished(job.run()))),
+                Output::Compute(job) => {
+                    let pool = match job.is_bulk() {
+                        true => &mut self.compute_pools.bulk,
+                        false => &mut self.compute_pools.urgent,
+                    };
+                    pool.submit_work(|| LocalWork::Input(Input::JobFinished(job.run())))
+                }
                 Output::Reply { id, reply } => {
                     if let Some(reply_sender) = self.reply_senders.remove(&id.0) {
                         let _ = reply_sender.send(reply.map_err(|error| RequestFailure {

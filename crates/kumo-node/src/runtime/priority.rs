@@ -5,6 +5,8 @@
 pub(super) enum Priority {
     /// Local requests, or confirmation.
     Normal,
+    /// The camps' uploads and downloads.
+    Bulk,
     /// Reads of other writers' entries. `SCHED_IDLE` would cut the latency of local requests further,
     /// but a busy process on the same cores would then starve the view.
     View,
@@ -17,6 +19,7 @@ impl Priority {
     pub fn apply_to_current_thread(self) {
         let niceness = match self {
             Self::Normal => return,
+            Self::Bulk => 7,
             Self::View => 10,
             Self::Background => 19,
         };

@@ -59,6 +59,8 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 const STORAGE_RETRY_DELAY: Duration = Duration::from_millis(250);
 /// The most packs that are being fetched or wait to be checked.
 const MAX_FETCHED_PACKS: usize = 16;
+/// A follower that lacks some of this many proposed entries skips its first request for their pack.
+const MIN_AWAITED_ENTRIES: u64 = 4096;
 /// The most probes that are run for membership changes.
 const MAX_MAJORITY_PROBES: usize = 1024;
 
@@ -71,6 +73,8 @@ pub(crate) struct ConfirmationDriver {
     bodies: BTreeMap<Hash, (HashedCheckpoint, Bytes)>,
     /// The packs that were requested from other confirmers, by checkpoint index and pack hash.
     fetched_packs: BTreeMap<(u64, Hash), Option<Bytes>>,
+    /// The hash of the last checkpoint whose first request for the pack was skipped.
+    awaited_body: Option<Hash>,
     /// The chain state after the last uncertified checkpoint that was examined.
     uncertified_state: Option<ChainState>,
     has_new_entries: bool,
@@ -112,6 +116,7 @@ impl ConfirmationDriver {
             is_confirmer: false,
             bodies: BTreeMap::new(),
             fetched_packs: BTreeMap::new(),
+            awaited_body: None,
             uncertified_state: None,
             has_new_entries: false,
             has_refused_entries: false,
@@ -438,6 +443,12 @@ impl ConfirmationDriver {
             Output::Persist(record) => self.unsaved_vote = Some(record),
             Output::AppendFreshEntry => self.needs_fresh_entry = true,
             Output::FetchBody { checkpoint, .. } if self.pack_jobs.is_encoding(&checkpoint) => {}
+            // Other confirmers are sending its entries, and the leader's uplink cannot carry a second copy for each follower.
+            Output::FetchBody { source, checkpoint }
+                if self.get_leader() == Some(source)
+                    && checkpoint.confirmed_length
+                        >= context.storage.chain().confirmed_length() + MIN_AWAITED_ENTRIES
+                    && self.awaited_body.replace(checkpoint.hash()) != Some(checkpoint.hash()) => {}
             Output::FetchBody { source, checkpoint } => {
                 self.request_pack(&mut context.peers, &mut context.env, &source, &checkpoint)
             }

@@ -169,6 +169,11 @@ impl Environment {
         self.push_output(Output::Compute(Job::new(work)));
     }
 
+    /// Like [`Self::start_urgent_job`], for a [bulk job](Job::is_bulk).
+    pub fn start_bulk_job(&mut self, work: impl FnOnce() -> JobOutput + Send + 'static) {
+        self.push_output(Output::Compute(Job::new(work).into_bulk()));
+    }
+
     /// Drops `value` on another thread, because freeing the blocks of its files can wait for the disk.
     pub fn drop_in_job(&mut self, value: impl Send + 'static) {
         self.start_job(move || {

@@ -7,16 +7,32 @@ use kumo_store::{BackfillResult, CompactionResult, SpillResult};
 use kumo_sync::topology::LinkId;
 
 /// Long work that has no access to the replica.
-pub struct Job(Box<dyn FnOnce() -> JobOutput + Send>);
+pub struct Job {
+    work: Box<dyn FnOnce() -> JobOutput + Send>,
+    is_bulk: bool,
+}
 
 impl Job {
     pub(crate) fn new(work: impl FnOnce() -> JobOutput + Send + 'static) -> Self {
-        Self(Box::new(work))
+        let (work, is_bulk) = (Box::new(work), false);
+        Self { work, is_bulk }
+    }
+
+    pub(crate) fn into_bulk(self) -> Self {
+        Self {
+            is_bulk: true,
+            ..self
+        }
+    }
+
+    /// Whether it supplies a peer's download. It must then not occupy a thread that votes wait for.
+    pub fn is_bulk(&self) -> bool {
+        self.is_bulk
     }
 
     /// Does the work.
     pub fn run(self) -> JobResult {
-        JobResult(Box::new((self.0)()))
+        JobResult(Box::new((self.work)()))
     }
 }
 

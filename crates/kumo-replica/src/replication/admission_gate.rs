@@ -18,7 +18,7 @@ use super::entry_receiver::ReceivedBatch;
 use crate::context::{confirmers::ConfirmerRole, environment::Environment};
 
 /// The fleet is under load from this fraction of the window on, and while large entries wait for credit.
-const LOADED_WINDOW_DIVISOR: u64 = 16;
+const LOADED_WINDOW_DIVISOR: u64 = 32;
 
 /// What becomes of a batch. The flags say which of its runs are stored at once.
 pub(crate) enum Admission {
@@ -80,6 +80,7 @@ impl AdmissionGate {
         let length = graph.chain().confirmed_length();
         let load = Load {
             confirmer_count: graph.chain().confirmers().keys.len(),
+            backlogs: self.fleet_backlog.get_backlogs(),
             unapplied_count: length.saturating_sub(self.applied_length.unwrap_or(length)),
             get_lengths: &|log: &LogId| graph.get_lengths(log),
         };

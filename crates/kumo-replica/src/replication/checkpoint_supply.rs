@@ -436,7 +436,7 @@ impl CheckpointSupply {
     fn advance_coded_fanout(&mut self, peers: &mut Peers, env: &mut Environment) {
         if let Some(task) = self.fanout.poll_task() {
             let database = env.database();
-            env.start_urgent_job(move || {
+            env.start_bulk_job(move || {
                 ReplicationJobOutput::EncodedFanout(task.run(database)).into()
             });
         }

@@ -372,7 +372,7 @@ impl HistoryRepair {
             } else {
                 0..0
             };
-            context.env.start_urgent_job(move || {
+            context.env.start_bulk_job(move || {
                 JobOutput::HistoryReply(link, read_history_reply(&history, indexes))
             });
         }

@@ -85,7 +85,7 @@ impl MergedStreams {
             ..Stream::default()
         };
         let mut stream = self.streams.insert(link, running).unwrap_or_default();
-        env.start_urgent_job(move || {
+        env.start_bulk_job(move || {
             let encoder =
                 (stream.encoder).get_or_insert_with(|| Box::new(EntryEncoder::new(database)));
             let merged = encode_items(encoder, stream.next_index, &items, &omitted_logs);

@@ -83,7 +83,7 @@ impl Demand {
         work: impl FnOnce() -> SnapshotJobOutput + Send + 'static,
     ) {
         match self.has_unstored_request || self.has_fast_forward_target || self.needs_base {
-            true => env.start_urgent_job(|| work().into()),
+            true => env.start_bulk_job(|| work().into()),
             false => env.start_job(|| work().into()),
         }
     }

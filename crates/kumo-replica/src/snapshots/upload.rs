@@ -253,7 +253,7 @@ impl Uploader {
             self.uploads.add_requested(link, vec![hash]);
         }
         while let Some(mut job) = sender.poll_job(|link| has_capacity(peers, link)) {
-            env.start_urgent_job(move || SnapshotJobOutput::EncodedRows(job.run(), job).into());
+            env.start_bulk_job(move || SnapshotJobOutput::EncodedRows(job.run(), job).into());
         }
     }
 

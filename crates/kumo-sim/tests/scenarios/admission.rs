@@ -7,7 +7,8 @@ use crate::support::*;
 const HUB_COUNT: usize = 5;
 const DEVICE: NodeId = HUB_COUNT;
 const BACKLOG_ENTRIES: u64 = 30_000;
-/// A hub's share is 4.4 MB of the backlog's entries, and a batch is 1 MiB.
+/// With this window, a hub's largest share is 4.7 MB of the backlog's entries. A batch has 1 MiB.
+const WINDOW_ENTRIES: u64 = 393_216;
 const MAX_ADMITTED_ENTRIES: u64 = 6_000;
 
 /// Has the offline device save [`BACKLOG_ENTRIES`] values of 1 KiB, which compress to half of that. It then reaches only
@@ -28,6 +29,7 @@ fn start_upload() -> Result<(Cluster, NodeId, WriteId), Violation> {
         write = save_operations(&mut cluster, DEVICE, &operations)?;
     }
     let hub = (find_leader(&cluster) + 1) % HUB_COUNT;
+    cluster.set_admission_window(hub, WINDOW_ENTRIES);
     cluster.heal_network();
     for other in (0..HUB_COUNT).filter(|other| *other != hub) {
         cluster.block_direction(DEVICE, other);

@@ -8,13 +8,17 @@ use std::{collections::BTreeMap, ops::Range};
 use kumo_log::{LogId, Run};
 use kumo_order::LogLengths;
 
-/// The entries from camps that all confirmers together leave unconfirmed, apart from the last batches that each admits.
-/// It is about a second of their work, and fits in memory.
-pub const DEFAULT_WINDOW_ENTRIES: u64 = 393_216;
+use super::Load;
+
+/// The most entries from camps that all confirmers together leave unconfirmed, apart from the last batches that each
+/// admits. They aim at half of it, which is about a second of their work.
+pub const DEFAULT_WINDOW_ENTRIES: u64 = 786_432;
+/// A share is at least the largest one divided by this, whatever the other confirmers report.
+const MIN_SHARE_DIVISOR: u64 = 4;
 /// A run of larger entries costs one credit per this many bytes.
 const BYTES_PER_CREDIT: usize = 64;
-/// Fresh writes have one of this many parts of a share.
-const FRESH_SHARE_DIVISOR: u64 = 8;
+/// Fresh writes have the largest share divided by this.
+const FRESH_SHARE_DIVISOR: u64 = 16;
 
 /// The credit that the admitted entries of one log use.
 #[derive(Debug)]
@@ -85,15 +89,11 @@ impl Credit {
         }
     }
 
-    /// Returns the credit of the entries that `get_lengths` reports as confirmed or anchored.
-    pub fn update_balance(
-        &mut self,
-        confirmer_count: usize,
-        get_lengths: impl Fn(&LogId) -> LogLengths,
-    ) -> Balance {
+    /// Returns the credit of the entries that are confirmed or anchored.
+    pub fn update_balance(&mut self, load: Load<'_>) -> Balance {
         let (mut backlog_cost, mut fresh_cost) = (0, 0);
         self.charges.retain(|log, charge| {
-            let lengths = get_lengths(log);
+            let lengths = (load.get_lengths)(log);
             let is_retained = charge.release(lengths);
             let cost = match is_retained {
                 true => charge.compute_cost_before(lengths.held),
@@ -105,8 +105,11 @@ impl Credit {
             }
             is_retained
         });
-        let share = (self.window / confirmer_count.max(1) as u64).max(FRESH_SHARE_DIVISOR);
-        let fresh_share = share / FRESH_SHARE_DIVISOR;
+        let max_share = (self.window / load.confirmer_count.max(1) as u64).max(FRESH_SHARE_DIVISOR);
+        let fresh_share = max_share / FRESH_SHARE_DIVISOR;
+        // With equal shares, the confirmer with the most backlog would finish long after the others.
+        let share = (load.backlogs.compute_own_part(self.window / 2))
+            .clamp(max_share / MIN_SHARE_DIVISOR, max_share);
         Balance {
             admits_backlog: backlog_cost + fresh_cost.max(fresh_share) < share,
             admits_fresh_writes: fresh_cost < fresh_share,

@@ -22,9 +22,28 @@ struct LinkReports {
     sent_at: Duration,
 }
 
+/// The unconfirmed entries that camps have announced.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Backlogs {
+    /// To this confirmer.
+    pub own_count: u64,
+    /// To the others.
+    pub other_count: u64,
+}
+
+impl Backlogs {
+    /// This confirmer's part of `total`, in proportion to its backlog. It is everything if no other has one.
+    pub(super) fn compute_own_part(self, total: u64) -> u64 {
+        let (own_count, other_count) = (u128::from(self.own_count), u128::from(self.other_count));
+        let part = (u128::from(total) * own_count).checked_div(own_count + other_count);
+        part.map_or(total, |part| part as u64)
+    }
+}
+
 /// This confirmer's backlog, and the reports of the others.
 #[derive(Debug, Default)]
 pub struct FleetBacklog {
+    other_count: u64,
     own_count: u64,
     /// When that was counted, and at which confirmed length.
     counted_at: (Duration, u64),
@@ -32,6 +51,14 @@ pub struct FleetBacklog {
 }
 
 impl FleetBacklog {
+    /// The counts as of the last [`Self::advance`].
+    pub fn get_backlogs(&self) -> Backlogs {
+        Backlogs {
+            own_count: self.own_count,
+            other_count: self.other_count,
+        }
+    }
+
     /// Records an [`AdmissionMessage::Backlog`].
     pub fn handle_report(&mut self, link: LinkId, entry_count: u64) {
         self.links.entry(link).or_default().received_count = entry_count;
@@ -60,10 +87,10 @@ impl FleetBacklog {
         let mesh = (peers.iter())
             .filter(|(_, peer)| peer.kind == LinkKind::Mesh && !peer.is_silent)
             .map(|(link, _)| link);
-        let mut total_count = self.own_count;
+        self.other_count = 0;
         for link in Vec::from_iter(mesh) {
             let reports = self.links.entry(link).or_default();
-            total_count = total_count.saturating_add(reports.received_count);
+            self.other_count = self.other_count.saturating_add(reports.received_count);
             let is_due = self.own_count.min(reports.sent_count) == 0
                 || now >= reports.sent_at + REPORT_INTERVAL;
             if is_due && self.own_count != reports.sent_count {
@@ -74,6 +101,7 @@ impl FleetBacklog {
                 );
             }
         }
+        let total_count = self.own_count.saturating_add(self.other_count);
         peers.set_fleet_backlog(total_count.max(held_count));
         match self.own_count {
             0 => Duration::MAX,

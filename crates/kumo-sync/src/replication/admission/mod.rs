@@ -21,7 +21,9 @@ use kumo_log::{LogId, PublicKey, Run, batch::RunInfo};
 use kumo_order::LogLengths;
 
 pub use self::{
-    credit::DEFAULT_WINDOW_ENTRIES, fleet_backlog::FleetBacklog, message::AdmissionMessage,
+    credit::DEFAULT_WINDOW_ENTRIES,
+    fleet_backlog::{Backlogs, FleetBacklog},
+    message::AdmissionMessage,
 };
 use self::{
     credit::{Balance, Credit},
@@ -46,6 +48,8 @@ const ITEM_OVERHEAD_BYTES: usize = 128;
 pub struct Load<'a> {
     /// The number of confirmers that share the window.
     pub confirmer_count: usize,
+    /// What the camps have announced.
+    pub backlogs: Backlogs,
     /// The confirmed entries that this node's view lacks.
     pub unapplied_count: u64,
     /// The lengths of a log.
@@ -145,7 +149,7 @@ impl AdmissionQueue {
         for run in directory {
             *entry_counts.entry(run.header.writer).or_default() += run.end - run.start;
         }
-        let balance = (self.credit).update_balance(load.confirmer_count, load.get_lengths);
+        let balance = (self.credit).update_balance(load);
         let is_fresh = |run: &RunInfo| {
             let writer = &run.header.writer;
             balance.admits_fresh_writes
@@ -171,7 +175,7 @@ impl AdmissionQueue {
         load: Load<'_>,
     ) -> bool {
         // A view that has stopped, as on a full disk, must not stop the camps.
-        let is_lagging = load.unapplied_count >= self.credit.window;
+        let is_lagging = load.unapplied_count >= self.credit.window / 2;
         let is_admitted =
             balance.admits_backlog && (!is_lagging || now >= self.lagging_admission_at);
         if is_admitted {
@@ -236,7 +240,7 @@ impl AdmissionQueue {
         };
         let (_, entry_count, link) = self.links.iter().map(rank_link).min()?;
         if let Some(load) = load.filter(|_| entry_count > 0) {
-            let balance = (self.credit).update_balance(load.confirmer_count, load.get_lengths);
+            let balance = (self.credit).update_balance(load);
             if !self.admit_backlog(now, entry_count, balance, load) {
                 return None;
             }

@@ -13,13 +13,14 @@ const LINK: LinkId = LinkId(1);
 const CONFIRMER_COUNT: usize = 3;
 /// The credit of one confirmer for backlogs, and for fresh writes.
 const BACKLOG_SHARE: u64 = DEFAULT_WINDOW_ENTRIES / 3 - FRESH_SHARE;
-const FRESH_SHARE: u64 = DEFAULT_WINDOW_ENTRIES / 3 / 8;
+const FRESH_SHARE: u64 = DEFAULT_WINDOW_ENTRIES / 3 / 16;
 
 /// A queue, and the lengths of the one log that uses its credit.
 #[derive(Default)]
 struct Fixture {
     queue: AdmissionQueue,
     lengths: RefCell<LogLengths>,
+    backlogs: Backlogs,
     unapplied_count: u64,
 }
 
@@ -40,6 +41,7 @@ impl Fixture {
     fn with_load<T>(&mut self, action: impl FnOnce(&mut AdmissionQueue, Load<'_>) -> T) -> T {
         let load = Load {
             confirmer_count: CONFIRMER_COUNT,
+            backlogs: self.backlogs,
             unapplied_count: self.unapplied_count,
             get_lengths: &|_| *self.lengths.borrow(),
         };
@@ -94,6 +96,27 @@ fn a_backlog_waits_for_credit_and_other_logs_overtake_it() {
         (queue.get_deadline(NOW), queue.byte_count),
         (Duration::MAX, 0)
     );
+}
+
+#[test]
+fn a_share_follows_the_announced_backlogs_within_its_limits() {
+    let max_share = DEFAULT_WINDOW_ENTRIES / 3;
+    for (own_count, other_count, expected_share) in [
+        (1_000, 2_000, DEFAULT_WINDOW_ENTRIES / 6),
+        (u64::MAX, 2_000, max_share),
+        (1_000, u64::MAX, max_share / 4),
+    ] {
+        let admits_backlog = |entry_count| {
+            let mut fixture = Fixture::with_intake(entry_count, false);
+            fixture.backlogs = Backlogs {
+                own_count,
+                other_count,
+            };
+            fixture.select_runs(NOW, &[create_run(0, 1024)])[0]
+        };
+        let limit = expected_share - FRESH_SHARE;
+        assert_eq!([limit - 1, limit].map(admits_backlog), [true, false]);
+    }
 }
 
 #[test]
@@ -156,9 +179,9 @@ fn fresh_writes_beyond_their_credit_use_that_of_backlogs() {
 fn a_lagging_view_slows_a_backlog_and_does_not_stop_it() {
     let mut fixture = Fixture::default();
     (0..4).for_each(|_| assert!(fixture.push_batch(LINK, 0, 1)));
-    fixture.unapplied_count = DEFAULT_WINDOW_ENTRIES - 1;
+    fixture.unapplied_count = DEFAULT_WINDOW_ENTRIES / 2 - 1;
     assert_eq!([NOW; 2].map(|now| fixture.pop_link(now)), [Some(LINK); 2]);
-    fixture.unapplied_count = DEFAULT_WINDOW_ENTRIES;
+    fixture.unapplied_count = DEFAULT_WINDOW_ENTRIES / 2;
     assert_eq!(fixture.pop_link(NOW), None);
     let time = fixture.queue.get_deadline(NOW);
     assert_eq!(
