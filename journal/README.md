@@ -14,6 +14,7 @@ directory and give it a line here. `scripts/check_links.py` checks that.
 - [The truck merge, end to end](merge/truck-merge.md): the whole job's profile, and each change's gain
 - [Where the time goes in the truck merge](merge/where-the-time-goes.md): phases, tails and waits on one machine
 - [A camp gets entries or rows](merge/entries-or-rows.md): no pacing by downlinks, one encoding for all camps, and the last snapshot of a merge
+- [Credit, direct copies, and what counts as an outage](merge/overload.md): what ended the collapse
 - [Fair admission](merge/fair-admission.md): a fresh write overtakes a backlog
 - [Coded fan-out and backlog admission](merge/coded-fanout.md)
 - [The coded upload](merge/coded-upload.md)

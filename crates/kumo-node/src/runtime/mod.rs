@@ -6,6 +6,7 @@
 //! | `kumo-core` | the replica: ordering, replication, confirmation, local writes |
 //! | `kumo-sync` | `fdatasync`, so that the core never waits for the disk |
 //! | `kumo-compute` | verifies large batches and encodes large packs; started on demand |
+//! | `kumo-bulk` | decodes backlogs, and encodes what peers download; started on demand |
 //! | `kumo-view` | applies entries, at a low priority |
 //! | `kumo-job` | the replica's background jobs, at the lowest priority |
 //! | `kumo-reconcile` | samples the hubs' clocks, and runs the reconciler on the leader, at the lowest priority |
