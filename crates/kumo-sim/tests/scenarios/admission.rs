@@ -81,11 +81,9 @@ fn a_backlog_waits_on_its_device_while_the_majority_is_paused() -> TestResult {
 #[test]
 fn a_hub_takes_the_whole_backlog_in_an_outage() -> TestResult {
     let (mut cluster, hub, write) = start_upload()?;
-    let start_length = cluster.chain().confirmed_length();
     cluster.isolate_nodes(&[hub, DEVICE]);
     cluster.run_until(TIMEOUT, |cluster| {
-        let held_count = get_status(cluster, hub).unconfirmed_entry_count;
-        held_count + cluster.chain().confirmed_length() >= start_length + BACKLOG_ENTRIES
+        get_counter(cluster, hub, "entries_received") > BACKLOG_ENTRIES
     })?;
     assert!(!cluster.is_confirmed(write));
     finish_scenario(&mut cluster)
