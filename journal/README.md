@@ -145,6 +145,7 @@ directory and give it a line here. `scripts/check_links.py` checks that.
 - [Review of the trusted libraries](testing/library-review.md)
 - [The cost of a cold test build](testing/build-time.md)
 - [The benchmark harness](testing/benchmark-harness.md)
+- [The benchmark of the camps' return](testing/return-benchmark.md)
 - [The merge benchmark as users write](testing/honest-merge-benchmark.md)
 - [The aging benchmark](testing/aging-benchmark.md)
 - [Packets in the link emulator](testing/packet-links.md)

@@ -4,6 +4,8 @@
 scripts/profile_merge.py /tmp/profile target/release/kumo --links field
 ```
 
+That script is in release 0.4.0. `kumo bench merge --profile` has since replaced it.
+
 This is the full size: 15 hubs, 1,170 camp devices and a truck of 30, which merges 240,000 operations and has missed 9.36 million.
 **All 1,215 processes shared one idle machine with 32 AMD EPYC cores and one disk**, because no cluster was available. So the table shows that
 machine's limit, and not a fleet's: [163 machines](headline-0.3.0.md) took 30 and 47 s. The product code is that of fb844022, in a release build.

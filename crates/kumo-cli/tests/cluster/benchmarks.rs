@@ -31,7 +31,7 @@ fn merge_is_verified_when_the_leader_is_killed_in_mid_merge() {
     // The slow uplink spreads the backlog over many checkpoints.
     let report = sandbox.run_json(&format!(
         "{SMALL_MERGE} --backlog 4000 --backlog-batch 10 --truck-link up_kbit=400 \
-         --kill leader --kill-at-percent 1 --restart-after-seconds 2"
+         --kill leader --kill-at-percent 1 --restart-after-seconds 2 --profile"
     ));
     assert_eq!(
         (&report["verified"], &report["merged_operations"]),
@@ -39,6 +39,7 @@ fn merge_is_verified_when_the_leader_is_killed_in_mid_merge() {
     );
     let confirmed_at_kill = report["fault"]["confirmed_at_kill"].as_u64().unwrap();
     assert!((1..16_000).contains(&confirmed_at_kill), "{report}");
+    assert!(report["time_shares"]["hubs"]["cpu_seconds"]["core"].is_f64());
 }
 
 #[test]

@@ -12,7 +12,7 @@ use kumo_chain::ChainState;
 use kumo_clock::{ClockState, EvidenceSchedule};
 use kumo_ledger::Ledger;
 use kumo_log::batch::{Batch, split_runs};
-use kumo_log::{DatabaseId, EntriesBuilder, EntryFields, LogWriter, Payload, Run, Slice};
+use kumo_log::{DatabaseId, EntriesBuilder, EntryFields, EntryId, LogWriter, Payload, Run, Slice};
 use kumo_order::{Graph, TailSnapshot};
 use kumo_view::reference::Replay;
 use kumo_view::{Application, Writer};
@@ -120,6 +120,8 @@ pub(super) struct Turns {
     /// The Unix time to which a [`GroupClock`] adds its offset.
     start_seconds: f64,
     timestamp_unit_ms: i64,
+    /// A device signs once for at most this many of its entries. In the field, it is 1.
+    pub entries_per_signature: usize,
 }
 
 impl Turns {
@@ -131,6 +133,7 @@ impl Turns {
             streams: streams.enumerate().collect(),
             start_seconds: SystemTime::UNIX_EPOCH.elapsed()?.as_secs_f64(),
             timestamp_unit_ms,
+            entries_per_signature: 1,
         })
     }
 
@@ -151,8 +154,18 @@ pub(super) struct Crew {
 struct Device {
     writer: OfflineWriter,
     log: LogWriter,
+    unsigned: EntriesBuilder,
+    unsigned_count: usize,
     clock: Option<ClockState>,
     evidence: EvidenceSchedule,
+}
+
+impl Device {
+    fn sign_entries(&mut self) -> Vec<Run> {
+        self.unsigned_count = 0;
+        self.log
+            .append(&std::mem::take(&mut self.unsigned).finish())
+    }
 }
 
 impl Crew {
@@ -190,6 +203,8 @@ impl Crew {
                 clock,
                 evidence: EvidenceSchedule::default(),
                 log,
+                unsigned: EntriesBuilder::default(),
+                unsigned_count: 0,
             }
         };
         Ok(Self {
@@ -200,7 +215,7 @@ impl Crew {
         })
     }
 
-    /// Signs the next entries of `turns`, one run each, and records them in `saved`. A random device writes next, having
+    /// Signs the next entries of `turns`, and records them in `saved`. A random device writes next, having
     /// seen every earlier write.
     pub fn write_in_turn(
         &mut self,
@@ -209,7 +224,10 @@ impl Crew {
         saved: &SavedOperations,
     ) -> anyhow::Result<Vec<Run>> {
         let mut runs = Vec::new();
-        while runs.len() < ENTRIES_PER_CALL && !turns.is_finished() {
+        for _ in 0..ENTRIES_PER_CALL {
+            if turns.is_finished() {
+                break;
+            }
             let turn = clock.generator.random_range(0..turns.streams.len());
             let (index, lines) = &mut turns.streams[turn];
             let Some(line) = lines.next().transpose()? else {
@@ -218,11 +236,14 @@ impl Crew {
             };
             let time_ms = ((turns.start_seconds + clock.advance(1)) * 1e3) as i64;
             let timestamp_ms = time_ms - time_ms % turns.timestamp_unit_ms;
-            let (run, line) = self.write_operation(*index, timestamp_ms, line)?;
-            let writer = &self.devices[*index].writer.writer.name;
-            saved.record_entry(writer, run.slice.get_id(0), &line)?;
-            runs.push(run);
+            let (id, line) = self.write_operation(*index, timestamp_ms, line)?;
+            let device = &mut self.devices[*index];
+            saved.record_entry(&device.writer.writer.name, id, &line)?;
+            if device.unsigned_count >= turns.entries_per_signature {
+                runs.extend(device.sign_entries());
+            }
         }
+        runs.extend(self.devices.iter_mut().flat_map(Device::sign_entries));
         Ok(runs)
     }
 
@@ -237,16 +258,18 @@ impl Crew {
         bundles
     }
 
-    /// Signs the workload's `line` as the next entry of the device with `device_index`. Also returns its JSON.
+    /// Makes the workload's `line` the next unsigned entry of the device with `device_index`. Returns its id and its JSON.
     fn write_operation(
         &mut self,
         device_index: usize,
         timestamp_ms: i64,
         line: String,
-    ) -> anyhow::Result<(Run, String)> {
+    ) -> anyhow::Result<(EntryId, String)> {
         let Device {
             writer,
             log,
+            unsigned,
+            unsigned_count,
             clock,
             evidence,
         } = &mut self.devices[device_index];
@@ -259,23 +282,28 @@ impl Crew {
                 .unwrap_or(operation.bytes);
         }
         let heads = &self.graph.compute_heads(Some(operation.id.log));
-        let encode_entry = |checkpoint_count, payload| {
-            let mut builder = EntriesBuilder::default();
-            builder.push(&EntryFields {
+        let (fields, mut builder) = (
+            EntryFields {
                 timestamp_ms,
-                checkpoint_count,
+                checkpoint_count: 0,
                 heads,
-                payload,
-            });
-            builder.finish()
-        };
+                payload: Payload::Empty,
+            },
+            EntriesBuilder::default(),
+        );
+        builder.push(&fields);
         let slice = Slice {
             log: operation.id.log,
             start: operation.id.index,
-            entries: encode_entry(0, Payload::Empty),
+            entries: builder.finish(),
         };
         self.graph = self.graph.with_local(log.header(), &slice);
-        let entry = encode_entry(writer.checkpoint_count, operation.to_payload());
-        Ok((log.append(&entry).swap_remove(0), operation.json))
+        unsigned.push(&EntryFields {
+            checkpoint_count: writer.checkpoint_count,
+            payload: operation.to_payload(),
+            ..fields
+        });
+        *unsigned_count += 1;
+        Ok((operation.id, operation.json))
     }
 }

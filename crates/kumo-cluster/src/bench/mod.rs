@@ -140,14 +140,22 @@ pub async fn wait_until_quiet(cluster: &Cluster) -> anyhow::Result<()> {
         .list_nodes()
         .filter(|&node| cluster.is_running(node))
         .collect();
-    wait_until_idle(cluster, nodes).await?;
+    wait_until_idle(cluster, nodes, QUIET_TIMEOUT).await?;
+    sync_disk(cluster).await
+}
+
+async fn sync_disk(cluster: &Cluster) -> anyhow::Result<()> {
     let directory = std::fs::File::open(cluster.get_directory())?;
     Ok(tokio::task::spawn_blocking(move || rustix::fs::syncfs(directory)).await??)
 }
 
-/// Waits until none of `nodes` has used the CPU for a while. Returns `false` after a timeout.
-async fn wait_until_idle(cluster: &Cluster, nodes: Vec<usize>) -> anyhow::Result<bool> {
-    let deadline = Instant::now() + QUIET_TIMEOUT;
+/// Waits until none of `nodes` has used the CPU for a while. Returns `false` after `timeout`.
+async fn wait_until_idle(
+    cluster: &Cluster,
+    nodes: Vec<usize>,
+    timeout: Duration,
+) -> anyhow::Result<bool> {
+    let deadline = Instant::now() + timeout;
     let mut previous = cluster.fetch_statuses(nodes.clone()).await?;
     let mut busy_at = Instant::now();
     while busy_at.elapsed() < QUIET_DURATION {
@@ -162,7 +170,7 @@ async fn wait_until_idle(cluster: &Cluster, nodes: Vec<usize>) -> anyhow::Result
         }
         if Instant::now() > deadline {
             print_step(format_args!(
-                "warning: a node is still busy after {QUIET_TIMEOUT:?}"
+                "warning: a node is still busy after {timeout:?}"
             ));
             return Ok(false);
         }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use rustix::process::Pid;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use tokio::time::{interval, timeout};
@@ -90,6 +90,7 @@ impl Benchmark {
             hub_rate: self.profile.hub_link.up_rate,
             initial_length: setup.status.confirmed_length,
             initial_checkpoint_count: setup.status.checkpoint_count,
+            entries_per_signature: self.args.entries_per_signature,
             is_heal_time_estimated: !self.is_local(),
             ..Recording::default()
         }
@@ -146,9 +147,11 @@ impl Benchmark {
     async fn wait_until_final(&self, observer: &Observer, probes: Probes) -> anyhow::Result<bool> {
         let cluster = &self.cluster;
         probes.finish().await?;
-        let is_present = |&hub: &usize| !observer.lock_recording().nodes[hub].is_lost;
-        let hubs = Vec::from_iter(cluster.list_hubs().filter(is_present));
-        let is_idle = wait_until_idle(cluster, hubs.clone()).await?;
+        let is_running =
+            |&hub: &usize| observer.lock_recording().nodes[hub].is_running(read_unix_time());
+        let hubs = Vec::from_iter(cluster.list_hubs().filter(is_running));
+        let idle_timeout = Duration::from_secs(self.args.final_timeout_seconds.into());
+        let is_idle = wait_until_idle(cluster, hubs.clone(), idle_timeout).await?;
         let statuses = cluster.fetch_statuses(hubs).await?;
         let length = statuses.iter().map(|status| status.confirmed_length).max();
         (cluster.wait_for_confirmed_length(cluster.list_devices(), length.unwrap_or(0))).await?;
@@ -160,13 +163,7 @@ impl Benchmark {
         let Some(hub_core_count) = self.args.hub_cores.map(usize::from) else {
             return Ok(());
         };
-        let own_cores = sched_getaffinity(None)?;
-        let cores = Vec::from_iter((0..CpuSet::MAX_CPU).filter(|&core| own_cores.is_set(core)));
-        ensure!(
-            hub_core_count < cores.len(),
-            "--hub-cores is {hub_core_count}; expected less than the {} available cores",
-            cores.len()
-        );
+        let cores = list_own_cores()?;
         let (hub_cores, device_cores) = cores.split_at(hub_core_count);
         let cluster = &self.cluster;
         for (nodes, cores) in [
@@ -183,4 +180,12 @@ impl Benchmark {
         }
         Ok(())
     }
+}
+
+/// Returns the cores on which this process may run.
+pub(super) fn list_own_cores() -> std::io::Result<Vec<usize>> {
+    let cores = sched_getaffinity(None)?;
+    Ok((0..CpuSet::MAX_CPU)
+        .filter(|&core| cores.is_set(core))
+        .collect())
 }

@@ -61,6 +61,10 @@ pub struct ReturnArgs {
     /// The kind of each operation's idempotency key.
     #[arg(long, value_enum, default_value = "issued")]
     keys: KeyKind,
+    /// Signs the backlogs in runs of this many entries, so that they are imported sooner. A result counts only with 1.
+    // The nodes of a camp verify every signature, which is most of the setup. See journal/testing/return-benchmark.md.
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..=100))]
+    entries_per_signature: u8,
     /// Fresh writes per second of all devices together, during the merge.
     #[arg(long, default_value_t = 28)]
     write_rate: u32,
@@ -74,6 +78,9 @@ pub struct ReturnArgs {
     /// Ends the run, with what it saw, if a peer has not merged this long after the heal.
     #[arg(long, default_value_t = 600)]
     merge_timeout_seconds: u32,
+    /// The longest wait after the merge until the hubs are idle. If they are not, the run has no `final_seconds`.
+    #[arg(long, default_value_t = 120)]
+    final_timeout_seconds: u32,
     /// The limit for each of the other steps.
     #[arg(long, default_value_t = 1_800)]
     timeout_seconds: u32,
@@ -164,6 +171,12 @@ impl Benchmark {
             "--returning-camps is {returning_count}; expected 1 to {camp_count}"
         );
         args.fault.check_plan(&plan)?;
+        let core_count = measure::list_own_cores()?.len();
+        let hub_core_count = args.hub_cores.map_or(0, usize::from);
+        ensure!(
+            hub_core_count < core_count,
+            "--hub-cores is {hub_core_count}; expected less than the {core_count} available cores"
+        );
         let camp_size = device_count / camp_count;
         let layout = CampLayout::new(args.seed, returning_count, camp_size, operation_count);
         let layout = Arc::new(layout);
@@ -243,7 +256,7 @@ impl Benchmark {
         print_step("comparing the digests of all nodes, which must all be running");
         cluster.start_nodes(cluster.list_hubs()).await?;
         let digest = compare_digests(cluster).await?;
-        recording.has_equal_digests = true;
+        recording.has_compared_digests = true;
         print_step("the digests are equal; the devices may stop");
         if !self.args.digests_only {
             cluster.stop_nodes(cluster.list_devices());

@@ -87,6 +87,7 @@ pub(super) struct Recording {
     /// Hubs first.
     pub nodes: Vec<NodeRecord>,
     pub camps: Vec<CampRecord>,
+    pub entries_per_signature: u8,
     /// The bytes per second that a hub sends to all others.
     pub hub_rate: Option<f64>,
     /// The confirmed length before the heal.
@@ -103,7 +104,8 @@ pub(super) struct Recording {
     /// Whether the hubs were idle by then.
     pub is_idle: bool,
     pub probes: Vec<ProbeRecord>,
-    pub has_equal_digests: bool,
+    /// Whether the digests of all nodes were found equal.
+    pub has_compared_digests: bool,
     /// The length of the order after the last reconcile. It is `None` without a plain replay.
     pub reconciled_length: Option<u64>,
     pub reconciled_row_count: usize,
@@ -115,6 +117,11 @@ impl NodeRecord {
     pub fn find_status(&self, time: f64) -> &StatusSample {
         let count = self.statuses.partition_point(|status| status.time <= time);
         &self.statuses[count.saturating_sub(1)]
+    }
+
+    /// Whether the node was never lost, or had answered in the second before `time`.
+    pub fn is_running(&self, time: f64) -> bool {
+        !self.is_lost || time < self.find_status(time).time + 1.0
     }
 
     /// Returns the first sample from `time` on, or else the last.

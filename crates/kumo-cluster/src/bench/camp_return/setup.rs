@@ -8,12 +8,12 @@ use anyhow::ensure;
 use bytes::Bytes;
 use kumo_log::LogId;
 use tokio::runtime::Handle;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, mpsc};
 use tokio::time::sleep;
 
 use super::Benchmark;
 use crate::bench::crew::{Crew, Departure, GroupClock, SETUP_AGE_SECONDS, Turns};
-use crate::bench::{shape_links, wait_until_quiet};
+use crate::bench::{shape_links, sync_disk, wait_until_idle};
 use crate::client::{NodeClient, Status};
 use crate::output::print_step;
 use crate::tasks::map_concurrently;
@@ -22,8 +22,10 @@ use crate::workload::{OFFLINE_DAYS, Workload};
 
 /// The requests for the status of a thousand devices must not load the machine.
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// Among a thousand nodes, one may always have a little work.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(20);
 /// An import waits for the disk, so each has several thousand entries.
-const MIN_RUNS_PER_IMPORT: usize = 8_000;
+const CREW_CALLS_PER_IMPORT: usize = 8;
 
 /// The result of the setup.
 pub(super) struct Setup {
@@ -36,7 +38,6 @@ pub(super) struct Setup {
 /// The signed backlog of one camp.
 #[derive(Default)]
 struct Backlog {
-    bundles: Vec<Bytes>,
     log_lengths: HashMap<LogId, u64>,
     /// The simulated time of its last write.
     end_seconds: f64,
@@ -81,7 +82,8 @@ impl Benchmark {
             .await?;
         }
         print_step("waiting until every node is idle");
-        wait_until_quiet(cluster).await?;
+        wait_until_idle(cluster, cluster.list_nodes().collect(), IDLE_TIMEOUT).await?;
+        sync_disk(cluster).await?;
         let status = cluster.get_client(0).get_status().await?;
         ensure!(
             status.length == length,
@@ -134,7 +136,7 @@ impl Benchmark {
             .await
     }
 
-    /// Signs the backlog of each camp, and has the camp import it once it is cut off. Returns them without their bundles.
+    /// Signs the backlog of each camp, and has the camp import it once it is cut off.
     async fn write_backlogs(
         &self,
         departure: Departure,
@@ -156,22 +158,28 @@ impl Benchmark {
             let names = Vec::from_iter(clients.iter().map(|client| client.get_name().to_owned()));
             let operation_count = self.layout.count_camp_operations(index);
             let interval = f64::from(OFFLINE_DAYS) * 86_400.0 / operation_count.max(1) as f64;
+            let entries_per_signature = self.args.entries_per_signature.into();
+            let (sender, bundles) = mpsc::unbounded_channel();
             let sign = move || {
                 let streams = names.iter().map(|name| workload.open_device(name));
                 let streams = streams.collect::<Result<Vec<_>, _>>()?;
+                let mut turns = Turns::new(streams.into_iter(), kumo_log::TIMESTAMP_UNIT_MS)?;
+                turns.entries_per_signature = entries_per_signature;
                 sign_backlog(
                     Crew::new(&cluster, &nodes, &view.0, &view.1)?,
-                    Turns::new(streams.into_iter(), kumo_log::TIMESTAMP_UNIT_MS)?,
+                    turns,
                     GroupClock::new(&view.0, interval, index as u64),
                     &saved,
+                    &sender,
                 )
             };
             async move {
-                let permit = permits.acquire().await?;
-                let mut backlog = tokio::task::spawn_blocking(sign).await??;
-                drop(permit);
-                let bundles = std::mem::take(&mut backlog.bundles);
-                import_backlog(&clients, bundles, length + operation_count as u64).await?;
+                let sign = async {
+                    let _permit = permits.acquire().await?;
+                    tokio::task::spawn_blocking(sign).await?
+                };
+                let import = import_backlog(&clients, bundles, length + operation_count as u64);
+                let (backlog, ()) = tokio::try_join!(sign, import)?;
                 Ok((index, backlog))
             }
         };
@@ -185,23 +193,25 @@ impl Benchmark {
     }
 }
 
-/// Runs on a blocking thread of the runtime.
+/// Sends the bundles of the backlog to `sender`. It runs on a blocking thread of the runtime.
 fn sign_backlog(
     mut crew: Crew,
     mut turns: Turns,
     mut clock: GroupClock,
     saved: &SavedOperations,
+    sender: &mpsc::UnboundedSender<Bytes>,
 ) -> anyhow::Result<Backlog> {
     let mut backlog = Backlog::default();
     while !turns.is_finished() {
         let mut runs = Vec::new();
-        while runs.len() < MIN_RUNS_PER_IMPORT && !turns.is_finished() {
+        for _ in 0..CREW_CALLS_PER_IMPORT {
             runs.extend(crew.write_in_turn(&mut turns, &mut clock, saved)?);
         }
         let ends = runs.iter().map(|run| (run.slice.log, run.slice.end()));
         backlog.log_lengths.extend(ends);
-        let bundles = Handle::current().block_on(crew.encode_bundles(runs));
-        backlog.bundles.extend(bundles);
+        for bundle in Handle::current().block_on(crew.encode_bundles(runs)) {
+            sender.send(bundle)?;
+        }
     }
     backlog.end_seconds = clock.get_offset_seconds();
     Ok(backlog)
@@ -211,7 +221,7 @@ fn sign_backlog(
 /// Returns when each has `length` entries.
 async fn import_backlog(
     clients: &[NodeClient],
-    bundles: Vec<Bytes>,
+    mut bundles: mpsc::UnboundedReceiver<Bytes>,
     length: u64,
 ) -> anyhow::Result<()> {
     let names = HashSet::<&str>::from_iter(clients.iter().map(NodeClient::get_name));
@@ -220,7 +230,7 @@ async fn import_backlog(
         !status.quorum && peers.all(|name| names.contains(name))
     };
     wait_for_statuses(clients, is_cut_off).await?;
-    for bundle in bundles {
+    while let Some(bundle) = bundles.recv().await {
         clients[0].import_bundle(bundle).await?;
     }
     wait_for_statuses(clients, |status| status.length >= length).await

@@ -12,6 +12,7 @@ use super::setup::Setup;
 use crate::bench::finality::{ConfirmedLengths, LengthRecorder};
 use crate::bench::light_camps::{LightCamps, LightConfig, LightReport};
 use crate::bench::probe::{ProbeConfig, ProbeResults, Probes};
+use crate::bench::profiler::{Profiler, Profiles};
 use crate::bench::threads::{
     ThreadUsages, read_cpu_seconds, read_thread_usages, read_written_bytes,
 };
@@ -64,6 +65,8 @@ pub(super) struct Measurement {
     pub(super) idle_link_sample: LinkSample,
     pub(super) progress: Progress,
     pub(super) probes: ProbeResults,
+    /// Empty without `--profile`.
+    pub(super) profiles: Profiles,
     pub(super) fault: Option<FaultReport>,
     pub(super) light_camps: Option<LightReport>,
 }
@@ -91,6 +94,7 @@ impl Benchmark {
                 client.wait_for_confirmed_length(missed_length).await?;
                 Ok(Instant::now())
             });
+        let profiler = self.args.profile.then(|| Profiler::start(cluster));
         let warmup_start = Instant::now();
         let probes = self.start_probes().await?;
         if let Some(camps) = &mut light_camps {
@@ -159,6 +163,7 @@ impl Benchmark {
             idle_link_sample: self.sample_links(),
             progress,
             probes,
+            profiles: profiler.map(|x| x.take_samples()).unwrap_or_default(),
             fault,
             light_camps: light_report,
         })

@@ -92,9 +92,13 @@ pub struct MergeArgs {
     /// Writes the progress of the merge against time to this CSV file, for scripts/plot_timeline.py.
     #[arg(long, value_name = "FILE")]
     timeline_csv: Option<PathBuf>,
-    /// Writes when each node finished each phase to this CSV file, for scripts/profile_merge.py.
+    /// Writes when each node finished each phase to this CSV file.
     #[arg(long, value_name = "FILE")]
     nodes_csv: Option<PathBuf>,
+    /// Samples the threads of the local nodes, and reports where their time went.
+    // It is off because it takes up to a quarter of a core. See journal/testing/return-benchmark.md.
+    #[arg(long)]
+    profile: bool,
     /// The limit for each of setup, merge and verification.
     #[arg(long, default_value_t = 1_800)]
     timeout_seconds: u32,

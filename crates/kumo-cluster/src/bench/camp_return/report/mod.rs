@@ -85,6 +85,7 @@ pub(super) struct ReturnReport {
     operations: u64,
     smallest_backlog: u64,
     largest_backlog: u64,
+    entries_per_signature: u8,
     confirmed_operations: u64,
     heal_unix_seconds: f64,
     is_heal_time_estimated: bool,
@@ -122,7 +123,8 @@ pub(super) struct ReturnReport {
     last_camps: Vec<LastCamp>,
     timeline: Vec<TimelineRow>,
     reconciled_rows: usize,
-    has_equal_digests: bool,
+    /// `None` if the run failed before they were found equal.
+    has_equal_digests: Option<bool>,
     verified: bool,
     error: Option<String>,
 }
@@ -178,6 +180,7 @@ impl ReturnReport {
             operations: recording.count_operations(),
             smallest_backlog: backlogs().min().unwrap_or(0),
             largest_backlog: backlogs().max().unwrap_or(0),
+            entries_per_signature: recording.entries_per_signature,
             confirmed_operations: recording.count_confirmed_operations(),
             heal_unix_seconds: recording.heal_time,
             is_heal_time_estimated: recording.is_heal_time_estimated,
@@ -236,7 +239,7 @@ impl ReturnReport {
             last_camps: analysis.list_last_camps(),
             timeline: analysis.build_timeline(),
             reconciled_rows: recording.reconciled_row_count,
-            has_equal_digests: recording.has_equal_digests,
+            has_equal_digests: recording.has_compared_digests.then_some(true),
             verified: recording.reconciled_length.is_some() && recording.error.is_none(),
             error: recording.error.clone(),
         }

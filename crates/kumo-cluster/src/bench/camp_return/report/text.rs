@@ -201,6 +201,13 @@ impl fmt::Display for ReturnReport {
                 "Times count from the first link to a hub, and are too short. Pass --heal-time to `kumo bench return-report`."
             )?;
         }
+        if self.entries_per_signature > 1 {
+            let count = self.entries_per_signature;
+            writeln!(
+                formatter,
+                "The backlogs were signed in runs of {count}, not entry by entry."
+            )?;
+        }
         if let Some(seconds) = self.fault_seconds {
             writeln!(formatter, "The fault was at {seconds:.1} s.")?;
         }
@@ -214,7 +221,9 @@ impl fmt::Display for ReturnReport {
         write!(
             formatter,
             "reconciled rows: {}; equal digests: {}; verified: {}",
-            self.reconciled_rows, self.has_equal_digests, self.verified
+            self.reconciled_rows,
+            self.has_equal_digests.map_or("-", |_| "true"),
+            self.verified
         )
     }
 }

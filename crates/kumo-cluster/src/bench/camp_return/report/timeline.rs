@@ -36,9 +36,7 @@ impl TimelineRow {
         };
         let is_merged =
             |node: &&NodeRecord| recording.find_merge_time(node).is_some_and(|x| x <= time);
-        let is_running =
-            |hub: &&NodeRecord| !hub.is_lost || time < hub.find_status(time).time + 1.0;
-        let running_hubs = || recording.list_hubs().filter(is_running);
+        let running_hubs = || recording.list_hubs().filter(|hub| hub.is_running(time));
         let leaders = running_hubs().filter(|hub| hub.find_status(time).is_leader);
         let unconfirmed = hubs().map(|status| super::count_unconfirmed(recording, status) as f64);
         let length = hubs().map(|status| status.confirmed_length).max();

@@ -1,6 +1,9 @@
 //! The figures of one run. `docs/benchmarks.md` defines each of them.
 
 mod text;
+mod time_shares;
+
+use std::collections::BTreeMap;
 
 use kumo_ledger::rows::{StockRow, Table};
 use serde::Serialize;
@@ -14,6 +17,7 @@ use super::tablet::TabletReport;
 use super::timeline::{Stage, build_timeline};
 use crate::bench::light_camps::LightReport;
 use crate::bench::probe::ProbeKind;
+use crate::bench::profiler::TimeShares;
 use crate::bench::statistics::Samples;
 use crate::bench::threads::{ThreadUsages, compute_mean_increases};
 use crate::client::KeyKind;
@@ -59,6 +63,7 @@ pub(super) struct MergeReport {
     fault: Option<FaultReport>,
     light_camps: Option<LightReport>,
     timeline: Vec<Stage>,
+    time_shares: BTreeMap<&'static str, TimeShares>,
 }
 
 #[derive(Debug, Serialize)]
@@ -255,6 +260,7 @@ impl Benchmark {
             missed_operations: setup.missed_operation_count,
             merge_seconds,
             final_seconds,
+            time_shares: self.compute_time_shares(measurement),
             fleet_seconds_p50: fleet_seconds.get_percentile(50),
             fleet_seconds_p99: fleet_seconds.get_percentile(99),
             truck_seconds_max: truck_seconds.get_max(),

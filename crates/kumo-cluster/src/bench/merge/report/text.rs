@@ -45,6 +45,9 @@ impl fmt::Display for MergeReport {
                     .as_ref()
                     .map(|camps| ("Light camps", camps.to_string())),
             )
+            .chain(self.time_shares.iter().flat_map(|(&group, shares)| {
+                [group, "", ""].into_iter().zip(shares.format_lines())
+            }))
             .chain(self.tablet.as_ref().map(format_tablet_row))
             .chain(self.fault.as_ref().map(format_fault_row));
         rows.filter(|(_, text)| !text.is_empty())

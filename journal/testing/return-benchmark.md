@@ -1,0 +1,35 @@
+# The benchmark of the camps' return
+
+## Problem
+
+Release 0.4.0 collapsed when every camp returned on 162 machines, and no benchmark could show it. The run needed five scripts, wrote its backlogs without keys
+in requests of 20 operations, and had no plain replay. On one machine, the link emulator hid the trigger: it gave each pair of hubs 100 Mbit/s, where a real hub has that in total.
+
+## Design
+
+`kumo bench return` records samples, and computes its table from that recording alone. So a run that times out has the same table as one that ends, and the time of the heal and the
+thread times of other hosts can be added afterwards. The observer polls each node in a task of its own, because a collapsed hub took up to 24 s to answer.
+
+| Choice | Other option | Why |
+| --- | --- | --- |
+| The benchmark signs every backlog, and sends it to one device of the camp. | Each host signs its own. | Each host would need a plain replay of the initial stock, and 77 MB of fingerprints would have to reach the verification. Not built. |
+| Hosts append their thread samples to a file. | Per-thread metrics in the node. | A node cannot sample whether it sleeps or waits for the disk without changing that, and earlier releases have no such metric. |
+| Backlogs are log-logistic quantiles. | Log-normal draws, or Zipf. | With a ratio of exactly 50, the largest of 150 camps has 384,000 of 9.6 million. Log-normal quantiles give about 350,000, and Zipf a million (computed). |
+
+The same profiler now serves `kumo bench merge --profile`, and replaces `scripts/profile_merge.py`. It omits that script's machine-wide figures and the kernel function of a blocked thread.
+
+## Reproducing the collapse
+
+One run each of 0.4.0 on 32 cores, beside other builds, with rich data, fast uplinks, and the hubs on 20 cores.
+
+| Load | Setup, s | Confirmed | Longest time without a checkpoint, s | Median hub without a quorum, s | Anchors | Median hub's applies per entry |
+| --- | --- | --- | --- | --- | --- | --- |
+| 6 million, 100 camps of 4, a signature per entry | 172 | 2% in 45 s | 41 | 38 | 66 | 3.9 |
+| 4 million, 100 camps of 2, a signature per 50 entries | 38 | 4% in 40 s | 33 | 28 | 47 | 10.7 |
+
+The guess that signing would dominate the setup was wrong. In a `perf` profile with camps of 4, the benchmark had 19% of the samples, and the nodes' compute and core threads 71%, mostly to verify
+signatures. `--entries-per-signature` avoids that. It is 1 by default, because a relay in the field has one run per entry to upload.
+
+## The limit
+
+The limit adds the upload and the download. A small run beat it, with 7.9 s against 12.9, because camps followed the checkpoints during the upload. The table therefore shows its three parts.
