@@ -5,6 +5,7 @@
 mod fixture;
 mod merge;
 mod rebase;
+mod reconcile;
 mod rules;
 mod tail;
 
@@ -23,6 +24,7 @@ enum Command {
     PrepareMerge(merge::PrepareArguments),
     Merge(merge::MergeArguments),
     Rebase(rebase::RebaseArguments),
+    Reconcile(reconcile::ReconcileArguments),
     Rules(rules::RulesArguments),
     Tail(tail::TailArguments),
 }
@@ -33,6 +35,7 @@ fn main() -> Result<()> {
         Command::PrepareMerge(arguments) => merge::prepare_merge(&arguments),
         Command::Merge(arguments) => merge::run_merge(&arguments),
         Command::Rebase(arguments) => rebase::run_rebase(&arguments),
+        Command::Reconcile(arguments) => reconcile::run_reconcile(&arguments),
         Command::Rules(arguments) => rules::compare_rules(&arguments),
         Command::Tail(arguments) => tail::run_tail(&arguments),
     }
