@@ -75,6 +75,7 @@ impl ClockSample {
     }
 
     /// The sample that a round trip at `local_ms` would have given.
+    #[inline]
     pub(crate) fn extrapolate_to(&self, local_ms: i64) -> Self {
         let drift_ms = u32::try_from(compute_drift_ms(self.local_ms, local_ms));
         Self {

@@ -122,6 +122,10 @@ pub(crate) struct HubGraph {
 }
 
 impl HubGraph {
+    pub fn contains_clock(&self, clock: ClockId) -> bool {
+        self.parent_samples.contains_key(&clock)
+    }
+
     /// Converts the hub's reading in `sample` to the clock at the root of its tree.
     pub fn convert_to_root(&self, mut sample: ClockSample) -> ClockSample {
         while let Some(step) = (self.parent_samples.get(&sample.hub.clock))
@@ -135,6 +139,7 @@ impl HubGraph {
 }
 
 /// The extrapolation of `samples` to `local_ms` that has the least error.
+#[inline]
 pub(crate) fn extrapolate_best(samples: &[ClockSample], local_ms: i64) -> Option<ClockSample> {
     let samples = samples.iter().map(|sample| sample.extrapolate_to(local_ms));
     samples.min_by_key(|sample| sample.error_ms)

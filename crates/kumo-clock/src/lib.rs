@@ -22,7 +22,7 @@ pub use evidence::{
     ClockEvidence, ClockId, ClockReading, ClockSample, ClockState, ClockSteps, EvidenceSchedule,
 };
 pub use hub_samples::HubSamples;
-pub use map::{ClockMap, TimeDifference, Timestamp, WriterClock};
+pub use map::{ClockConverter, ClockMap, RootTime, TimeDifference, Timestamp, WriterClock};
 pub use time::Time;
 pub use tracker::{ClockTracker, SystemReading};
 
@@ -37,6 +37,7 @@ pub const MAX_DRIFT_PPM: u64 = 200;
 const RENEWAL_INTERVAL_MS: u64 = 24 * 3600 * 1000;
 
 /// The most that two clocks drift apart between the readings `first_ms` and `second_ms`.
+#[inline]
 fn compute_drift_ms(first_ms: i64, second_ms: i64) -> u64 {
     first_ms
         .abs_diff(second_ms)

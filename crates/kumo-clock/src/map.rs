@@ -41,6 +41,87 @@ pub struct TimeDifference {
     pub error_ms: u64,
 }
 
+impl TimeDifference {
+    /// `error_ms` is that of converting both times to one clock.
+    #[inline]
+    fn between(start_ms: i64, end_ms: i64, error_ms: u64) -> Self {
+        Self {
+            estimate_ms: end_ms.saturating_sub(start_ms),
+            error_ms: error_ms + compute_drift_ms(start_ms, end_ms) + 2 * TIMESTAMP_ERROR_MS,
+        }
+    }
+}
+
+/// A timestamp on the root of its clock, so that many comparisons need one conversion.
+#[derive(Clone, Copy, Debug)]
+pub struct RootTime {
+    root: ClockId,
+    time_ms: i64,
+    error_ms: u32,
+    /// The clock that stamped it, if that is a root of its own too.
+    local_clock: Option<ClockId>,
+}
+
+impl RootTime {
+    /// Equals [`ClockMap::measure_difference`] unless it returns `None`. `timestamps_ms` are those that were converted.
+    #[inline]
+    pub fn measure_difference(
+        &self,
+        end: &Self,
+        timestamps_ms: [i64; 2],
+    ) -> Option<TimeDifference> {
+        if self.root != end.root {
+            return None;
+        }
+        let error_ms = u64::from(self.error_ms) + u64::from(end.error_ms);
+        let by_root = TimeDifference::between(self.time_ms, end.time_ms, error_ms);
+        if self.local_clock.is_none() || self.local_clock != end.local_clock {
+            return Some(by_root);
+        }
+        let local = TimeDifference::between(timestamps_ms[0], timestamps_ms[1], 0);
+        Some(if local.error_ms < by_root.error_ms {
+            local
+        } else {
+            by_root
+        })
+    }
+}
+
+/// Converts the timestamps of one clock to [`RootTime`].
+#[derive(Clone, Copy)]
+pub struct ClockConverter<'a> {
+    hubs: &'a HubGraph,
+    clock: ClockId,
+    /// A hub's clock has none.
+    samples: &'a [ClockSample],
+}
+
+impl ClockConverter<'_> {
+    /// Returns `None` if the error is unbounded.
+    #[inline]
+    pub fn convert_timestamp(&self, timestamp_ms: i64) -> Option<RootTime> {
+        let sample = extrapolate_best(self.samples, timestamp_ms).unwrap_or_else(|| {
+            self.hubs
+                .convert_to_root(create_identity(self.clock, timestamp_ms))
+        });
+        (sample.error_ms < u32::MAX).then_some(RootTime {
+            root: sample.hub.clock,
+            time_ms: sample.hub.time_ms,
+            error_ms: sample.error_ms,
+            local_clock: (!self.samples.is_empty()).then_some(self.clock),
+        })
+    }
+}
+
+/// Returns the sample that `clock` would take of itself.
+fn create_identity(clock: ClockId, time_ms: i64) -> ClockSample {
+    ClockSample {
+        local_ms: time_ms,
+        hub: ClockReading { clock, time_ms },
+        error_ms: 0,
+    }
+}
+
 #[derive(Default)]
 struct ClockSamples {
     /// The samples, converted to the root of their hub clock's tree, by root.
@@ -89,6 +170,24 @@ impl ClockMap {
         }
     }
 
+    /// Returns `None` if `clock` is contradicted, or is related to more than one other root.
+    pub fn create_converter(&self, clock: WriterClock) -> Option<ClockConverter<'_>> {
+        let samples = match self.clocks.get(&clock) {
+            None => &[][..],
+            Some(known) => {
+                let (root, samples) = known.by_root.first_key_value()?;
+                let is_hub = *root == clock.clock || self.hubs.contains_clock(clock.clock);
+                (!is_hub && !known.is_contradicted && known.by_root.len() == 1)
+                    .then_some(samples)?
+            }
+        };
+        Some(ClockConverter {
+            hubs: &self.hubs,
+            clock: clock.clock,
+            samples,
+        })
+    }
+
     /// Returns the time from `start` to `end`, or `None` if their clocks are not verified against each other.
     pub fn measure_difference(&self, start: Timestamp, end: Timestamp) -> Option<TimeDifference> {
         let is_contradicted = |clock| {
@@ -102,12 +201,9 @@ impl ClockMap {
         let differences = self.iter_conversions(start).flat_map(|first| {
             let conversions = self.iter_conversions(end);
             let comparable = conversions.filter(move |second| second.hub.clock == first.hub.clock);
-            comparable.map(move |second| TimeDifference {
-                estimate_ms: second.hub.time_ms.saturating_sub(first.hub.time_ms),
-                error_ms: u64::from(first.error_ms)
-                    + u64::from(second.error_ms)
-                    + compute_drift_ms(first.hub.time_ms, second.hub.time_ms)
-                    + 2 * TIMESTAMP_ERROR_MS,
+            comparable.map(move |second| {
+                let error_ms = u64::from(first.error_ms) + u64::from(second.error_ms);
+                TimeDifference::between(first.hub.time_ms, second.hub.time_ms, error_ms)
             })
         });
         differences.min_by_key(|difference| difference.error_ms)
@@ -116,14 +212,7 @@ impl ClockMap {
     /// Converts `time` to each root that its clock is related to. A hub's clock needs no sample for that, and
     /// any other clock is also its own root.
     fn iter_conversions(&self, time: Timestamp) -> impl Iterator<Item = ClockSample> {
-        let identity = ClockSample {
-            local_ms: time.timestamp_ms,
-            hub: ClockReading {
-                clock: time.clock.clock,
-                time_ms: time.timestamp_ms,
-            },
-            error_ms: 0,
-        };
+        let identity = create_identity(time.clock.clock, time.timestamp_ms);
         let known = self.clocks.get(&time.clock).into_iter();
         (known.flat_map(|known| known.by_root.values()))
             .filter_map(move |samples| extrapolate_best(samples, time.timestamp_ms))

@@ -65,7 +65,9 @@ pub use outcome::{Outcome, OutcomeCode, Reason};
 pub use preparation::{OrderedOperation, Preparation, Refusal, Restriction, WriterView};
 pub use reader::{HistoryItem, Receipt, ViewKind, ViewReader};
 pub use receipt_index::ConfirmedOutcome;
-pub use reconciler::{ConfirmedHistory, HubClocks, Reconciler};
+pub use reconciler::{
+    ConfirmedHistory, HistoryThreads, HubClocks, MIN_BACKLOG_ENTRIES, Reconciler,
+};
 pub use requests::{
     Fingerprint, REQUEST_WINDOW_LENGTH, SupersededKey, UNTAGGED_COUNT_OFFSET, WideTag,
     encode_late_use, is_counted_request, lookup as request_lookup,

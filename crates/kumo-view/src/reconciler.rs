@@ -7,9 +7,12 @@ use kumo_clock::{HubSamples, Timestamp};
 
 use crate::{OrderedHistory, Rows, ViewError, Writer};
 
+/// Fewer [pending entries](ConfirmedHistory::pending_entry_count) are writes on their way, and no backlog.
+pub const MIN_BACKLOG_ENTRIES: u64 = 256;
+
 /// Derives corrections from confirmed history, which the rules cannot read.
 ///
-/// One confirmer runs it, on a thread of the lowest priority, and saves its operations. It is no part of the
+/// One confirmer runs it, on a thread of a low priority, and saves its operations. It is no part of the
 /// rules, so it need not be deterministic. Two confirmers can run one at once, and an operation can be confirmed
 /// long after it was planned: the rules must detect both. After any error, the node starts a new instance.
 pub trait Reconciler: Send {
@@ -50,4 +53,14 @@ pub struct ConfirmedHistory<'a> {
     pub writer: &'a Writer,
     /// The directory of [`HistoryService::extend_index`](crate::HistoryService::extend_index).
     pub data_directory: &'a Path,
+    /// The entries that the confirmers hold or that camps have announced to them, and that `order` lacks.
+    pub pending_entry_count: u64,
+    /// Runs long work in parallel.
+    pub threads: Option<&'a dyn HistoryThreads>,
+}
+
+/// Threads that read one [`ConfirmedHistory`].
+pub trait HistoryThreads {
+    /// Calls `job` once on each thread, at the same time, and returns when all calls have.
+    fn run_on_each(&self, job: &(dyn Fn(&ConfirmedHistory<'_>) + Sync));
 }

@@ -81,6 +81,23 @@ pub trait HistoryService: Send + Sync {
         Ok(false)
     }
 
+    /// The number of entries that [`extend_index`](Self::extend_index) has stored. With it, a confirmer indexes a merge
+    /// in large batches.
+    fn read_indexed_length(&self, _data_directory: &Path) -> Option<u64> {
+        None
+    }
+
+    /// Does one step of making the index faster to read. Returns false if there was nothing to do. Another thread may be
+    /// in [`extend_index`](Self::extend_index).
+    fn compact_index(
+        &self,
+        _order: &dyn crate::OrderedHistory,
+        _data_directory: &Path,
+        _is_cancelled: &dyn Fn() -> bool,
+    ) -> Result<bool, ViewError> {
+        Ok(false)
+    }
+
     /// Deletes what [`extend_index`](Self::extend_index) has stored for the positions from `length` on.
     fn truncate_index(&self, _length: u64, _data_directory: &Path) -> std::io::Result<()> {
         Ok(())

@@ -77,7 +77,20 @@ impl HistoryService for LedgerHistory {
         data_directory: &Path,
         is_cancelled: &dyn Fn() -> bool,
     ) -> Result<bool, ViewError> {
-        crate::postings::extend_index(order, data_directory, RunLengths::default(), is_cancelled)
+        crate::postings::append_run(order, data_directory, RunLengths::default(), is_cancelled)
+    }
+
+    fn read_indexed_length(&self, data_directory: &Path) -> Option<u64> {
+        Some(crate::postings::read_indexed_length(data_directory))
+    }
+
+    fn compact_index(
+        &self,
+        order: &dyn OrderedHistory,
+        data_directory: &Path,
+        is_cancelled: &dyn Fn() -> bool,
+    ) -> Result<bool, ViewError> {
+        crate::postings::merge_runs(order, data_directory, RunLengths::default(), is_cancelled)
     }
 
     fn truncate_index(&self, length: u64, data_directory: &Path) -> std::io::Result<()> {

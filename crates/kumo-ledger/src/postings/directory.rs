@@ -5,6 +5,7 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
+use std::sync::{Mutex, PoisonError};
 
 use kumo_view::{OrderedHistory, ViewError};
 
@@ -23,6 +24,13 @@ const MAX_LISTING_COUNT: usize = 3;
 /// times as large, and a reader would have those in memory.
 const MAX_UNSTORED_BYTES: usize = 256 << 10;
 
+/// The temporary files of a new run and of a merged one, which two threads may write at once.
+pub(super) const NEW_RUN_FILE_NAME: &str = "building";
+const MERGED_RUN_FILE_NAME: &str = "merging";
+
+/// Held while a run replaces others, so that another thread does not take its successors for unused ones.
+static REPLACEMENT_LOCK: Mutex<()> = Mutex::new(());
+
 /// Adds one run to the index in `data_directory`, or merges some. `history` must be confirmed. Returns false if there
 /// was nothing to do. Only one thread may call this for a directory.
 pub fn extend_index(
@@ -31,14 +39,50 @@ pub fn extend_index(
     lengths: RunLengths,
     is_cancelled: &dyn Fn() -> bool,
 ) -> Result<bool, ViewError> {
+    let keys = encode_key_range(&[]);
+    extend_selected_index(history, data_directory, lengths, keys, is_cancelled)
+}
+
+/// Like [`extend_index`], but merges nothing.
+pub(crate) fn append_run(
+    history: &dyn OrderedHistory,
+    data_directory: &Path,
+    lengths: RunLengths,
+    is_cancelled: &dyn Fn() -> bool,
+) -> Result<bool, ViewError> {
     let _ = fs::remove_dir_all(data_directory.join(EARLIER_DIRECTORY_NAME));
-    extend_selected_index(
+    let keys = encode_key_range(&[]);
+    IndexWriter {
         history,
         data_directory,
         lengths,
-        encode_key_range(&[]),
+        keys,
         is_cancelled,
-    )
+    }
+    .append_run()
+}
+
+/// Like [`extend_index`], but only merges. Another thread may be in [`append_run`].
+pub(crate) fn merge_runs(
+    history: &dyn OrderedHistory,
+    data_directory: &Path,
+    lengths: RunLengths,
+    is_cancelled: &dyn Fn() -> bool,
+) -> Result<bool, ViewError> {
+    let keys = encode_key_range(&[]);
+    IndexWriter {
+        history,
+        data_directory,
+        lengths,
+        keys,
+        is_cancelled,
+    }
+    .merge_runs()
+}
+
+/// Returns the number of entries that the runs in `data_directory` have.
+pub(crate) fn read_indexed_length(data_directory: &Path) -> u64 {
+    (list_runs(&data_directory.join(DIRECTORY_NAME)).last()).map_or(0, |positions| positions.end)
 }
 
 /// Deletes each run in `data_directory` that has a position from `length` on, or all if they are of another revision.
@@ -61,47 +105,90 @@ pub(super) fn extend_selected_index(
     keys: Range<Vec<u8>>,
     is_cancelled: &dyn Fn() -> bool,
 ) -> Result<bool, ViewError> {
-    let directory = data_directory.join(DIRECTORY_NAME);
-    let entry_counts = Vec::from_iter(
-        list_runs(&directory)
-            .into_iter()
-            .map(|positions| positions.end - positions.start),
-    );
-    let has_batch = |indexed_length| history.length() >= indexed_length + lengths.min_stored;
-    let (indexed_length, has_all_keys) = (
-        entry_counts.iter().sum::<u64>(),
-        keys == encode_key_range(&[]),
-    );
-    if !has_batch(indexed_length)
-        && lengths.find_merge_start(&entry_counts).is_none()
-        && !(has_all_keys && count_operation_bytes(history, indexed_length)? > MAX_UNSTORED_BYTES)
-    {
-        return Ok(false);
-    }
-    // A power loss must not cost a hub days of replay. A device may lack the history to build any run again.
-    let min_synced_count = match has_all_keys {
-        true => RunLengths::default().sealed,
-        false => 0,
-    };
-    let index = PostingIndex {
+    let writer = IndexWriter {
         history,
+        data_directory,
         lengths,
         keys,
-        base: None,
-        runs: open_runs(data_directory),
-        end: history.length(),
-    };
-    store_run(
-        data_directory,
-        min_synced_count,
-        ReplacedRuns::Unused,
         is_cancelled,
-        |file| match index.find_merge_start(0) {
-            Some(start) => index.write_merged_run(start, file),
-            None => index.write_next_run(file),
-        },
-    )
-    .map(|()| true)
+    };
+    Ok(writer.merge_runs()? || writer.append_run()?)
+}
+
+struct IndexWriter<'a> {
+    history: &'a dyn OrderedHistory,
+    data_directory: &'a Path,
+    lengths: RunLengths,
+    keys: Range<Vec<u8>>,
+    is_cancelled: &'a dyn Fn() -> bool,
+}
+
+impl IndexWriter<'_> {
+    fn append_run(&self) -> Result<bool, ViewError> {
+        let indexed_length = read_indexed_length(self.data_directory);
+        if self.history.length() < indexed_length + self.lengths.min_stored
+            && !(self.has_all_keys()
+                && count_operation_bytes(self.history, indexed_length)? > MAX_UNSTORED_BYTES)
+        {
+            return Ok(false);
+        }
+        let index = self.open_index();
+        self.store_run(NEW_RUN_FILE_NAME, |file| index.write_next_run(file))
+    }
+
+    fn merge_runs(&self) -> Result<bool, ViewError> {
+        let runs = list_runs(&self.data_directory.join(DIRECTORY_NAME));
+        let entry_counts =
+            Vec::from_iter(runs.iter().map(|positions| positions.end - positions.start));
+        if self.lengths.find_merge_start(&entry_counts).is_none() {
+            return Ok(false);
+        }
+        let mut index = self.open_index();
+        // Another thread may have indexed a later view.
+        index.runs.retain(|run| run.positions().end <= index.end);
+        match index.find_merge_start(0) {
+            Some(start) => self.store_run(MERGED_RUN_FILE_NAME, |file| {
+                index.write_merged_run(start, file)
+            }),
+            None => Ok(false),
+        }
+    }
+
+    fn has_all_keys(&self) -> bool {
+        self.keys == encode_key_range(&[])
+    }
+
+    fn open_index(&self) -> PostingIndex<'_> {
+        PostingIndex {
+            history: self.history,
+            lengths: self.lengths,
+            keys: self.keys.clone(),
+            base: None,
+            runs: open_runs(self.data_directory),
+            end: self.history.length(),
+        }
+    }
+
+    fn store_run(
+        &self,
+        temporary_name: &str,
+        write_run: impl FnOnce(&mut dyn Write) -> Result<Range<u64>, ViewError>,
+    ) -> Result<bool, ViewError> {
+        // A power loss must not cost a hub days of replay. A device may lack the history to build any run again.
+        let min_synced_count = match self.has_all_keys() {
+            true => RunLengths::default().sealed,
+            false => 0,
+        };
+        store_run(
+            self.data_directory,
+            temporary_name,
+            min_synced_count,
+            ReplacedRuns::Unused,
+            self.is_cancelled,
+            write_run,
+        )?;
+        Ok(true)
+    }
 }
 
 /// Returns the size of the operations from position `start` on.
@@ -128,6 +215,7 @@ pub(super) enum ReplacedRuns {
 /// Stores the run of `write_run`, and deletes those that it replaces. It is synced if it has `min_synced_count` entries.
 pub(super) fn store_run(
     data_directory: &Path,
+    temporary_name: &str,
     min_synced_count: u64,
     replaced_runs: ReplacedRuns,
     is_cancelled: &dyn Fn() -> bool,
@@ -135,16 +223,18 @@ pub(super) fn store_run(
 ) -> Result<(), ViewError> {
     let directory = data_directory.join(DIRECTORY_NAME);
     let _ = fs::create_dir(&directory);
-    let temporary_path = directory.join("building");
+    let temporary_path = directory.join(temporary_name);
     let mut file = CancellableFile {
         file: File::create(&temporary_path).map_err(convert_io_error)?,
         is_cancelled,
     };
+    let mut guard = None;
     let result = write_run(&mut file).and_then(|positions| {
         if positions.end - positions.start >= min_synced_count {
             file.file.sync_all().map_err(convert_io_error)?;
         }
         drop(file);
+        guard = Some(REPLACEMENT_LOCK.lock());
         let new_path = get_path(&directory, &positions);
         fs::rename(&temporary_path, &new_path).map_err(convert_io_error)?;
         match replaced_runs {
@@ -154,11 +244,17 @@ pub(super) fn store_run(
                 .map_err(convert_io_error),
         }
     });
-    let used_paths = Vec::from_iter(
+    let _guard =
+        (guard.unwrap_or_else(|| REPLACEMENT_LOCK.lock())).unwrap_or_else(PoisonError::into_inner);
+    let mut used_paths = Vec::from_iter(
         list_runs(&directory)
             .iter()
             .map(|positions| get_path(&directory, positions)),
     );
+    let other_names = [NEW_RUN_FILE_NAME, MERGED_RUN_FILE_NAME]
+        .into_iter()
+        .filter(|&name| name != temporary_name);
+    used_paths.extend(other_names.map(|name| directory.join(name)));
     for path in iter_paths(&directory).filter(|path| !used_paths.contains(path)) {
         let _ = fs::remove_file(path);
     }

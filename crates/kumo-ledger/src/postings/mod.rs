@@ -23,13 +23,14 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use kumo_view::{OrderedHistory, Rows, ViewError};
 
 pub(crate) use self::batch::visit_stock_keys;
+pub(crate) use self::directory::{append_run, merge_runs, read_indexed_length};
 pub use self::directory::{extend_index, truncate_index};
 pub(crate) use self::extraction::read_batch_annotations;
 pub(crate) use self::posting::IMPORT_REASON;
 pub(crate) use self::posting::MAX_RECENT_COUNTS;
 pub use self::posting::Totals;
 pub(crate) use self::posting::{Header, LOSS_TAG, Posting, PostingFlags, Source};
-pub(crate) use self::reader::{ItemReader, SourceReader};
+pub(crate) use self::reader::{ItemReader, RunSet, SourceReader};
 use self::run::{Run, RunWriter, convert_io_error};
 pub(crate) use self::site::{
     CARRIED_BALANCE_TAG, CARRIED_COUNT_TAG, ExtractQuery, OMITTED_COUNTS_TAG, SiteIndex,
@@ -147,7 +148,7 @@ impl IndexRequest<'_> {
             }
             index.keys = self.keys.clone();
             let result = result.and_then(|()| read(&index));
-            if result.is_ok() || !index.runs.iter().any(|run| run.is_deleted.get()) {
+            if result.is_ok() || !index.runs.iter().any(Run::is_deleted) {
                 return result;
             }
         }

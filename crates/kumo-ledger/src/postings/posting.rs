@@ -14,6 +14,9 @@ use crate::tag;
 /// The number of a lot's last counts whose times are kept apart from its postings.
 pub(crate) const MAX_RECENT_COUNTS: usize = 16;
 
+/// Each field of a [`Header`] and of a [`Posting`] takes at least one byte, and so does the length of the latter.
+pub(super) const MIN_POSTING_BYTES: usize = 25;
+
 /// The `type_tag` of a posting with only the loss of a shipment that was received at another site than its destination.
 /// It has [`PostingFlags::NO_EFFECT`], so cards and release 0.3.0 skip it.
 pub(crate) const LOSS_TAG: u8 = u8::MAX - 3;
@@ -162,6 +165,17 @@ impl<'a> Posting<'a> {
         postcard::from_bytes(body).map_err(|_| DecodeError::Invalid("posting"))
     }
 
+    /// Returns the `lot` of the encoded posting `body`, which is much faster than decoding all of it.
+    #[inline]
+    pub(crate) fn decode_lot(mut body: &[u8]) -> Result<&[u8], DecodeError> {
+        // `nominal_delta`, `missed_checkpoint_count` and `observed_counts` precede it.
+        for _ in 0..3 {
+            read_varint(&mut body)?;
+        }
+        let length = read_varint(&mut body)?;
+        read_bytes(&mut body, length)
+    }
+
     /// Returns the element of `counts` that gets the [variance](Self::variance): the first count that included what
     /// happened at `time`, or else the latest.
     pub fn find_count<'b, T>(
@@ -249,6 +263,7 @@ impl Chunk {
 }
 
 /// Returns the header and the encoded [`Posting`] of each element of a [`Chunk`].
+#[inline]
 pub(super) fn iter_chunk(
     mut bytes: &[u8],
 ) -> impl Iterator<Item = Result<(Header, &[u8]), DecodeError>> {

@@ -7,7 +7,7 @@ use std::ops::Range;
 use kumo_log::{DecodeError, codec};
 use kumo_view::{RowVisitor, Rows, ViewError};
 
-use super::posting::{ItemSummary, iter_chunk};
+use super::posting::{ItemSummary, MIN_POSTING_BYTES, iter_chunk};
 use super::replay_rows::{LOG_TABLE, ROW_HISTORY_TABLE, RowHistory};
 use super::run::{Cursor, RecordVisitor, Run, visit_merged_records};
 use super::{
@@ -18,15 +18,27 @@ use crate::rows::decode_key;
 /// Returns false to end the visit.
 type PostingVisitor<'a> = dyn FnMut(&Header, &Posting<'_>) -> Result<bool, ViewError> + 'a;
 
-impl PostingIndex<'_> {
-    pub(crate) fn create_item_reader(&self) -> ItemReader<'_> {
+/// An [`ItemReader`] keeps this many bytes of an item's postings for a further visit.
+const MAX_CACHED_BYTES: usize = 8 << 20;
+
+/// The runs of a [`PostingIndex`]. Unlike that, it can be shared between threads.
+#[derive(Clone, Copy)]
+pub(crate) struct RunSet<'a> {
+    runs: &'a [Run],
+    end: u64,
+}
+
+impl<'a> RunSet<'a> {
+    pub fn create_item_reader(self) -> ItemReader<'a> {
         ItemReader {
             cursors: self.runs.iter().map(Run::create_cursor).collect(),
             end: self.end,
+            cached_key: Vec::new(),
+            cached_runs: Vec::new(),
         }
     }
 
-    pub(crate) fn create_source_reader(&self) -> SourceReader<'_> {
+    pub fn create_source_reader(self) -> SourceReader<'a> {
         SourceReader {
             cursors: self
                 .runs
@@ -34,6 +46,23 @@ impl PostingIndex<'_> {
                 .map(|run| (run.positions().end, run.create_cursor()))
                 .collect(),
         }
+    }
+}
+
+impl PostingIndex<'_> {
+    pub(crate) fn get_runs(&self) -> RunSet<'_> {
+        RunSet {
+            runs: &self.runs,
+            end: self.end,
+        }
+    }
+
+    pub(crate) fn create_item_reader(&self) -> ItemReader<'_> {
+        self.get_runs().create_item_reader()
+    }
+
+    pub(crate) fn create_source_reader(&self) -> SourceReader<'_> {
+        self.get_runs().create_source_reader()
     }
 
     /// Reads the rows after the last run, or after `next_run`.
@@ -176,6 +205,10 @@ impl PostingIndex<'_> {
 pub(crate) struct ItemReader<'a> {
     cursors: Vec<Cursor<'a>>,
     end: u64,
+    /// The key of the last item that was read backwards.
+    cached_key: Vec<u8>,
+    /// Its chunks in each run, from the newest run on.
+    cached_runs: Vec<Vec<Vec<u8>>>,
 }
 
 impl ItemReader<'_> {
@@ -236,22 +269,51 @@ impl ItemReader<'_> {
         item_key: &[u8],
         visit: &mut PostingVisitor<'_>,
     ) -> Result<(), ViewError> {
-        let key = Section::Postings.encode_key(item_key);
-        for cursor in self.cursors.iter_mut().rev() {
-            let mut chunks = Vec::new();
-            cursor.seek_key(&key)?;
-            while cursor.key() == Some(&key) {
-                chunks.push(cursor.value().to_vec());
-                cursor.read_next_record()?;
+        self.visit_bodies_backwards(item_key, |header, body| {
+            visit(header, &Posting::decode(body)?)
+        })
+    }
+
+    /// Like [`Self::visit_postings_backwards`], but leaves the decoding to `visit`.
+    pub fn visit_bodies_backwards(
+        &mut self,
+        item_key: &[u8],
+        mut visit: impl FnMut(&Header, &[u8]) -> Result<bool, ViewError>,
+    ) -> Result<(), ViewError> {
+        if self.cached_key.get(1..) != Some(item_key) {
+            self.cached_key = Section::Postings.encode_key(item_key);
+            self.cached_runs.clear();
+        }
+        let mut byte_count = 0;
+        for (index, cursor) in self.cursors.iter_mut().rev().enumerate() {
+            let mut new_chunks = Vec::new();
+            if index >= self.cached_runs.len() {
+                cursor.seek_key(&self.cached_key)?;
+                while cursor.key() == Some(&self.cached_key) {
+                    new_chunks.push(cursor.value().to_vec());
+                    cursor.read_next_record()?;
+                }
             }
-            for chunk in chunks.iter().rev() {
-                let postings = iter_chunk(chunk).collect::<Result<Vec<_>, _>>()?;
-                for (header, body) in postings
-                    .iter()
-                    .rev()
-                    .filter(|(header, _)| header.position < self.end)
-                {
-                    if !visit(header, &Posting::decode(body)?)? {
+            let chunks = self.cached_runs.get(index).unwrap_or(&new_chunks);
+            byte_count += chunks.iter().map(Vec::len).sum::<usize>();
+            if index == self.cached_runs.len() && byte_count <= MAX_CACHED_BYTES {
+                self.cached_runs.push(std::mem::take(&mut new_chunks));
+            }
+            let mut postings = Vec::new();
+            for chunk in self
+                .cached_runs
+                .get(index)
+                .unwrap_or(&new_chunks)
+                .iter()
+                .rev()
+            {
+                postings.clear();
+                postings.reserve(chunk.len() / MIN_POSTING_BYTES);
+                for posting in iter_chunk(chunk) {
+                    postings.push(posting?);
+                }
+                for (header, body) in postings.iter().rev() {
+                    if header.position < self.end && !visit(header, body)? {
                         return Ok(());
                     }
                 }

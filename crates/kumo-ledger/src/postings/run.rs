@@ -1,10 +1,12 @@
 //! One immutable table of the index: sorted records in compressed blocks. Several records may have one key.
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::fs::{self, File};
 use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::ops::Range;
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Mutex, PoisonError};
 
 use kumo_log::codec::{self, read_bytes, read_varint, write_varint};
 use kumo_view::ViewError;
@@ -118,7 +120,7 @@ impl<'a> RunWriter<'a> {
 }
 
 enum Storage {
-    File(File, PathBuf),
+    File(Mutex<File>, PathBuf),
     Memory(Vec<u8>),
 }
 
@@ -126,14 +128,14 @@ pub(super) struct Run {
     storage: Storage,
     footer: Footer,
     /// Whether a read has failed, and deleted the file.
-    pub is_deleted: Cell<bool>,
+    is_deleted: AtomicBool,
 }
 
 impl Run {
     pub fn open_file(path: PathBuf) -> Result<Self, ViewError> {
         let file = File::open(&path).map_err(convert_io_error)?;
         let byte_count = file.metadata().map_err(convert_io_error)?.len();
-        Self::open_storage(Storage::File(file, path), byte_count)
+        Self::open_storage(Storage::File(file.into(), path), byte_count)
     }
 
     pub fn from_bytes(bytes: Vec<u8>) -> Result<Self, ViewError> {
@@ -145,7 +147,7 @@ impl Run {
         let mut run = Self {
             storage,
             footer: Footer::default(),
-            is_deleted: Cell::new(false),
+            is_deleted: false.into(),
         };
         run.footer = run
             .read_footer(byte_count)
@@ -159,6 +161,10 @@ impl Run {
 
     pub fn entry_count(&self) -> u64 {
         self.footer.positions.end - self.footer.positions.start
+    }
+
+    pub fn is_deleted(&self) -> bool {
+        self.is_deleted.load(Ordering::Relaxed)
     }
 
     pub fn memory_bytes(&self) -> usize {
@@ -207,7 +213,7 @@ impl Run {
                 bytes.copy_from_slice(&content[range.start as usize..range.end as usize])
             }
             Storage::File(file, _) => {
-                let mut file = file;
+                let mut file = file.lock().unwrap_or_else(PoisonError::into_inner);
                 file.seek(SeekFrom::Start(range.start))?;
                 file.read_exact(&mut bytes)?;
             }
@@ -235,8 +241,10 @@ impl Run {
     #[cold]
     fn report_damage(&self, error: io::Error) -> ViewError {
         if let Storage::File(_, path) = &self.storage {
-            self.is_deleted
-                .set(fs::remove_file(path).is_ok() || !path.exists());
+            self.is_deleted.store(
+                fs::remove_file(path).is_ok() || !path.exists(),
+                Ordering::Relaxed,
+            );
         }
         convert_io_error(error)
     }

@@ -1,105 +1,180 @@
 //! Turns the replays of rows into `stock.reconcile` operations.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::ops::ControlFlow;
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use kumo_clock::WriterClock;
 use kumo_log::EntryId;
 use kumo_log::codec::encode_zigzag;
 use kumo_log::field::{write_bytes, write_integer};
-use kumo_view::{ConfirmedHistory, Conflict, HubClocks, Outcome, OutcomeCode, ViewError};
+use kumo_view::{ConfirmedHistory, Conflict, HubClocks, OutcomeCode, ViewError};
 
-use super::reader::{HistoryReader, RowHistory};
-use super::records::{PostingRecord, Progress, RowRecords};
+use super::reader::{HistoryReader, RowHistory, SharedInputs};
+use super::records::{Progress, RowRecords};
 use super::replay::{Change, Estimate, Timeline};
+use super::sources::Evidence;
 use super::variances::divide_delta;
-use super::{RowVersion, has_ordered_entries};
+use super::watched_rows::{RowVersion, has_ordered_entries};
 use crate::operation::{Action, decode_operations, get_writer_period};
 use crate::postings::{PostingIndex, get_item_key};
 use crate::reason::CONCURRENT_COUNT;
 use crate::rows::{ConflictOrigin, RecountCauses, StockRow, Table, decode_key};
 use crate::{MAX_LIST_LENGTH, MAX_QUANTITY, MAX_TIME, tag};
 
-/// The result of replaying some rows.
-#[derive(Default)]
-pub(super) struct Plan {
-    pub operations: Vec<Vec<u8>>,
-    /// The rows that `operations` name.
-    pub reconciled_keys: BTreeSet<Vec<u8>>,
-    /// For each row that further evidence may decide, the clocks whose evidence matters.
-    pub unverified_clocks: BTreeMap<Vec<u8>, BTreeSet<WriterClock>>,
-    /// The rows that need postings from before a gap in history.
-    pub deferred_keys: BTreeSet<Vec<u8>>,
-    /// The number of lines of each reconcile, and their bytes.
-    lines: Vec<(usize, Vec<u8>)>,
-    /// The rows whose entries have a certain order, and the concurrent counts that their replays have read.
-    certain_keys: BTreeSet<Vec<u8>>,
-    count_ids: BTreeSet<EntryId>,
-    /// Whether the index has no gap.
-    has_all_postings: bool,
-    /// Whether a line may give a part of its delta to earlier counts.
-    divides_deltas: bool,
+/// A thread takes this many items at once. They are neighbors, so they share blocks of the index.
+const ITEMS_PER_JOB: usize = 64;
+
+/// A stock row to replay.
+pub(super) struct DueRow {
+    pub key: Vec<u8>,
+    pub row: StockRow,
+    /// The number of its counts since its last replay.
+    pub new_count_total: usize,
 }
 
-/// Replays the stock `rows`, which are those of `history` by ascending key. `first_checkpoint` is the first that `index`
-/// covers, if history has a gap. `new_count_totals` has the number of counts of each row since its last replay.
+/// The result of replaying some rows.
+pub(super) struct Plan {
+    pub operations: Vec<Vec<u8>>,
+    /// One for each [`DueRow`].
+    pub rows: Vec<RowPlan>,
+}
+
+/// The result of replaying one row.
+#[derive(Default)]
+pub(super) struct RowPlan {
+    pub lines: Option<RowLines>,
+    /// The clocks whose further evidence may decide the row.
+    pub unverified_clocks: BTreeSet<WriterClock>,
+    /// Whether it needs postings from before a gap in history.
+    pub is_deferred: bool,
+    /// If its entries have a certain order, the concurrent counts that its replay has read.
+    decided_count_ids: Option<Vec<EntryId>>,
+}
+
+/// The lines of one row in a reconcile: one for its balance, and one for each earlier count that gets a part of `delta`.
+pub(super) struct RowLines {
+    pub delta: i64,
+    /// Whether verified clocks leave the order of the row's entries uncertain. A replay after the line would then find
+    /// the same, whereas the variance that the line sets, or a new sample of a hub's clock, can end another doubt.
+    pub is_order_ambiguous: bool,
+    line_count: usize,
+    bytes: Vec<u8>,
+}
+
+/// Replays the stock `rows`, which are those of `history` by ascending key, on each of its threads. The result does not
+/// depend on their number. `first_checkpoint` is the first that `index` covers, if history has a gap.
 pub(super) fn plan_reconciles(
     history: &ConfirmedHistory<'_>,
     index: &PostingIndex<'_>,
     first_checkpoint: Option<u64>,
-    rows: &[(Vec<u8>, StockRow)],
-    new_count_totals: &BTreeMap<Vec<u8>, usize>,
+    rows: &[DueRow],
     hub_clocks: &HubClocks,
     max_posting_count: usize,
 ) -> Result<Plan, ViewError> {
-    let mut reader = HistoryReader::new(history, index, hub_clocks, max_posting_count)?;
-    let mut plan = Plan {
-        has_all_postings: first_checkpoint.is_none(),
-        divides_deltas: first_checkpoint.is_none()
-            && history.writer.rules_version >= crate::RULES_VERSION_6,
-        ..Plan::default()
+    let inputs = SharedInputs {
+        runs: index.get_runs(),
+        evidence: Evidence::read(index, history.order.length(), hub_clocks)?,
+        max_posting_count,
+        large_item_lock: Default::default(),
     };
-    for rows in rows.chunk_by(|(first, _), (second, _)| get_item_key(first) == get_item_key(second))
-    {
-        for ((key, row), row_history) in
-            rows.iter()
-                .zip(reader.read_item(rows, new_count_totals, plan.divides_deltas)?)
-        {
-            let records = &row_history.records;
-            if first_checkpoint.is_some_and(|index| !records.starts_after(index)) {
-                plan.deferred_keys.insert(key.clone());
-            } else if records.progress != Progress::Failed
-                && records
-                    .find_start()
-                    .is_none_or(|start| start >= history.writer.periods.rules_start())
-            {
-                plan.add_row(history, key, row, row_history, reader.create_timeline())?;
-            }
+    let items = Vec::from_iter(
+        rows.chunk_by(|first, second| get_item_key(&first.key) == get_item_key(&second.key)),
+    );
+    let jobs = Vec::from_iter(
+        items
+            .chunks(ITEMS_PER_JOB)
+            .map(|items| (items, OnceLock::new())),
+    );
+    let next_index = AtomicUsize::new(0);
+    let run_jobs = |history: &ConfirmedHistory<'_>| {
+        let planner = RowPlanner {
+            history,
+            first_checkpoint,
+        };
+        let mut reader = HistoryReader::new(history, &inputs);
+        while let Some((items, result)) = jobs.get(next_index.fetch_add(1, Ordering::Relaxed)) {
+            result.get_or_init(|| planner.plan_items(&mut reader, items));
         }
+    };
+    match history.threads.filter(|_| jobs.len() > 1) {
+        Some(threads) => threads.run_on_each(&run_jobs),
+        None => run_jobs(history),
     }
-    plan.encode_operations(history)?;
-    Ok(plan)
+    let mut plans = Vec::with_capacity(rows.len());
+    for (_, result) in jobs {
+        plans.extend(result.into_inner().expect("a thread has run each job")?);
+    }
+    let mut operations = encode_reconciles(history, &plans);
+    operations.extend(build_count_corrections(history, rows, &plans)?);
+    Ok(Plan {
+        operations,
+        rows: plans,
+    })
 }
 
-impl Plan {
-    fn add_row(
-        &mut self,
-        history: &ConfirmedHistory<'_>,
-        key: &[u8],
-        row: &StockRow,
+struct RowPlanner<'a> {
+    history: &'a ConfirmedHistory<'a>,
+    first_checkpoint: Option<u64>,
+}
+
+impl RowPlanner<'_> {
+    /// Whether a line may give a part of its delta to earlier counts.
+    fn divides_deltas(&self) -> bool {
+        self.first_checkpoint.is_none()
+            && self.history.writer.rules_version >= crate::RULES_VERSION_6
+    }
+
+    fn plan_items(
+        &self,
+        reader: &mut HistoryReader<'_>,
+        items: &[&[DueRow]],
+    ) -> Result<Vec<RowPlan>, ViewError> {
+        let (mut plans, rules_start) = (Vec::new(), self.history.writer.periods.rules_start());
+        for &rows in items {
+            for (row, row_history) in rows
+                .iter()
+                .zip(reader.read_item(rows, self.divides_deltas())?)
+            {
+                let records = &row_history.records;
+                let mut plan = RowPlan {
+                    is_deferred: (self.first_checkpoint)
+                        .is_some_and(|index| !records.starts_after(index)),
+                    ..RowPlan::default()
+                };
+                if !plan.is_deferred
+                    && records.progress != Progress::Failed
+                    && records
+                        .find_start()
+                        .is_none_or(|start| start >= rules_start)
+                {
+                    self.plan_row(row, row_history, reader.create_timeline(), &mut plan)?;
+                }
+                plans.push(plan);
+            }
+        }
+        Ok(plans)
+    }
+
+    fn plan_row(
+        &self,
+        DueRow { key, row, .. }: &DueRow,
         RowHistory {
-            records,
-            variance_records,
+            mut records,
+            mut variance_records,
         }: RowHistory,
         mut timeline: Timeline<'_>,
+        plan: &mut RowPlan,
     ) -> Result<(), ViewError> {
-        let [changes, mut posted_changes] = list_changes(history, row, &records)?;
+        let history = self.history;
+        let changes = take_changes(history, row, &mut records)?;
         let mut estimate = match timeline.estimate_balance(&records.counts, &changes) {
             Some(estimate) => estimate,
             None if row.was_counted() => return Ok(()),
             // The rules may have forgotten the earlier decision.
             None if records.has_repeated_decision
-                && self.has_all_postings
+                && self.first_checkpoint.is_none()
                 && !records.has_earlier_posting =>
             {
                 Estimate {
@@ -131,17 +206,17 @@ impl Plan {
         estimate.is_certain &= !records.has_duplicate;
         let unverified_clocks = std::mem::take(&mut timeline.unverified_clocks);
         let mut earlier_parts = Vec::new();
-        if self.divides_deltas {
-            if let Some(records) = &variance_records {
-                [_, posted_changes] = list_changes(history, row, records)?;
-            }
+        if self.divides_deltas() {
+            let variance_changes = (variance_records.as_mut())
+                .map(|records| take_changes(history, row, records))
+                .transpose()?;
             let RowRecords {
                 counts, variances, ..
             } = variance_records.as_ref().unwrap_or(&records);
             earlier_parts = divide_delta(
                 &mut timeline,
                 counts,
-                &posted_changes,
+                variance_changes.as_ref().unwrap_or(&changes),
                 variances,
                 row.balance,
             );
@@ -165,8 +240,7 @@ impl Plan {
             estimate.is_certain &=
                 !timeline.may_have_late_record(&records.counts, &changes, variance);
         }
-        self.unverified_clocks
-            .insert(key.to_vec(), unverified_clocks);
+        plan.unverified_clocks = unverified_clocks;
         // Hubs with different clock samples would replace each other's estimates forever. The writer of a count that is
         // ordered by date knew which movements its form had shown.
         let has_other_estimate = has_dated_order
@@ -176,7 +250,6 @@ impl Plan {
             return Ok(());
         }
         if is_order_certain && row.causes == RecountCauses::CONCURRENT {
-            self.certain_keys.insert(key.to_vec());
             // The correction of an outdated entry would flag its rows.
             let periods = &history.writer.periods;
             let counts = records.concurrent_counts.iter().filter(|origin| {
@@ -187,7 +260,7 @@ impl Plan {
                     _ => !periods.is_outdated(origin.checkpoint_count),
                 }
             });
-            self.count_ids.extend(counts.map(|origin| origin.id));
+            plan.decided_count_ids = Some(counts.map(|origin| origin.id).collect());
         }
         // The earlier counts get their variances even if neither the balance nor the flag changes.
         let variance_effect = needs_variances.then_some((0, !has_ordered_entries(row)));
@@ -212,49 +285,69 @@ impl Plan {
                     line_count += 1;
                 }
             }
-            match self.lines.last_mut() {
-                Some(last) if last.0 + line_count <= MAX_LIST_LENGTH => {
-                    last.0 += line_count;
-                    last.1.extend(bytes);
-                }
-                _ => self.lines.push((line_count, bytes)),
-            }
-            self.reconciled_keys.insert(key.to_vec());
+            plan.lines = Some(RowLines {
+                delta,
+                is_order_ambiguous: !is_order_certain && plan.unverified_clocks.is_empty(),
+                line_count,
+                bytes,
+            });
         }
         Ok(())
     }
+}
 
-    fn encode_operations(&mut self, history: &ConfirmedHistory<'_>) -> Result<(), ViewError> {
-        for (line_count, lines) in &self.lines {
-            let mut operation = Vec::new();
-            write_integer(&mut operation, tag::STOCK_RECONCILE, 0);
-            write_integer(
-                &mut operation,
-                tag::PERIOD,
-                encode_zigzag(history.writer.periods.current()),
-            );
-            write_integer(&mut operation, tag::LIST_LENGTH, *line_count as u64);
-            operation.extend(lines);
-            self.operations.push(operation);
+fn encode_reconciles(history: &ConfirmedHistory<'_>, plans: &[RowPlan]) -> Vec<Vec<u8>> {
+    let mut groups = Vec::<(usize, Vec<u8>)>::new();
+    for lines in plans.iter().filter_map(|plan| plan.lines.as_ref()) {
+        match groups.last_mut() {
+            Some((line_count, bytes)) if *line_count + lines.line_count <= MAX_LIST_LENGTH => {
+                *line_count += lines.line_count;
+                bytes.extend(&lines.bytes);
+            }
+            _ => groups.push((lines.line_count, lines.bytes.clone())),
         }
-        if !self.certain_keys.is_empty() {
-            // A replay does not read the counts that a later one has superseded.
-            Conflict::scan(history.rows, None, |conflict| {
-                if conflict.outcome == OutcomeCode::from_reason(CONCURRENT_COUNT)
-                    && !(history.writer.periods)
-                        .is_period_outdated(get_writer_period(conflict.operation))
-                {
-                    self.count_ids.insert(conflict.id);
-                }
-                ControlFlow::Continue(())
-            })?;
-        }
-        for &id in &self.count_ids {
-            self.operations
-                .extend(build_count_correction(history, id, &self.certain_keys)?);
-        }
-        Ok(())
     }
+    Vec::from_iter(groups.into_iter().map(|(line_count, bytes)| {
+        let mut operation = Vec::new();
+        write_integer(&mut operation, tag::STOCK_RECONCILE, 0);
+        write_integer(
+            &mut operation,
+            tag::PERIOD,
+            encode_zigzag(history.writer.periods.current()),
+        );
+        write_integer(&mut operation, tag::LIST_LENGTH, line_count as u64);
+        operation.extend(bytes);
+        operation
+    }))
+}
+
+fn build_count_corrections(
+    history: &ConfirmedHistory<'_>,
+    rows: &[DueRow],
+    plans: &[RowPlan],
+) -> Result<Vec<Vec<u8>>, ViewError> {
+    let (mut certain_keys, mut count_ids) = (BTreeSet::new(), BTreeSet::new());
+    for (row, plan) in rows.iter().zip(plans) {
+        if let Some(ids) = &plan.decided_count_ids {
+            certain_keys.insert(&row.key[..]);
+            count_ids.extend(ids);
+        }
+    }
+    if !certain_keys.is_empty() {
+        // A replay does not read the counts that a later one has superseded.
+        Conflict::scan(history.rows, None, |conflict| {
+            if conflict.outcome == OutcomeCode::from_reason(CONCURRENT_COUNT)
+                && !(history.writer.periods)
+                    .is_period_outdated(get_writer_period(conflict.operation))
+            {
+                count_ids.insert(conflict.id);
+            }
+            ControlFlow::Continue(())
+        })?;
+    }
+    let corrections =
+        (count_ids.into_iter()).map(|id| build_count_correction(history, id, &certain_keys));
+    corrections.filter_map(Result::transpose).collect()
 }
 
 /// Returns the operation that closes the conflict `id`, if that has only counts of the rows with `certain_keys`.
@@ -262,7 +355,7 @@ impl Plan {
 fn build_count_correction(
     history: &ConfirmedHistory<'_>,
     id: EntryId,
-    certain_keys: &BTreeSet<Vec<u8>>,
+    certain_keys: &BTreeSet<&[u8]>,
 ) -> Result<Option<Vec<u8>>, ViewError> {
     let key = Conflict::encode_key(id);
     let Some(value) = history.rows.get(&key)? else {
@@ -270,7 +363,7 @@ fn build_count_correction(
     };
     let bytes = Conflict::decode(&key, &value)?.operation;
     let is_decided = decode_operations(bytes).unwrap_or_default().iter().all(|operation| {
-        matches!(operation.action, Action::Count(count) if certain_keys.contains(&Table::Stock.encode_key(&count.stock.names())))
+        matches!(operation.action, Action::Count(count) if certain_keys.contains(&Table::Stock.encode_key(&count.stock.names())[..]))
     });
     if !is_decided {
         return Ok(None);
@@ -307,54 +400,55 @@ fn encode_line(
     Ok(line)
 }
 
-/// Returns the changes that the balance needs if they follow the last count, and those of them that an entry has posted.
-fn list_changes(
+/// Takes the postings of `records` that the balance needs if they follow the last count.
+fn take_changes(
     history: &ConfirmedHistory<'_>,
     row: &StockRow,
-    records: &RowRecords,
-) -> Result<[Vec<Change>; 2], ViewError> {
-    let (mut changes, mut posted_changes) = (Vec::new(), Vec::new());
-    for posting in &records.postings {
-        let id = posting.change.origin.id;
-        if is_in_effect(history, row, records, posting)? {
-            changes.push(posting.change);
-            let is_posted = posting.outcome.is_applied() || records.corrected_ids.contains(&id);
-            posted_changes.extend(is_posted.then_some(posting.change));
+    records: &mut RowRecords,
+) -> Result<Vec<Change>, ViewError> {
+    let (mut changes, mut omitted_indexes) = (std::mem::take(&mut records.postings), Vec::new());
+    for (index, change) in changes.iter_mut().enumerate() {
+        let id = change.origin.id;
+        if is_in_effect(history, row, records, change)? {
+            change.is_posted = change.is_applied || records.corrected_ids.contains(&id);
         } else if is_open_conflict(history, id)? {
             // Its correction will post it, so its order must be certain too.
-            changes.push(Change {
-                delta: 0,
-                ..posting.change
-            });
+            change.delta = 0;
+        } else {
+            omitted_indexes.push(index);
         }
     }
-    Ok([changes, posted_changes])
+    if !omitted_indexes.is_empty() {
+        let mut is_kept = (0..).map(|index| omitted_indexes.binary_search(&index).is_err());
+        changes.retain(|_| is_kept.next() == Some(true));
+    }
+    Ok(changes)
 }
 
-/// Whether the balance must include `posting` if it followed the last count.
+/// Whether the balance must include `change` if it followed the last count.
+#[inline]
 fn is_in_effect(
     history: &ConfirmedHistory<'_>,
     row: &StockRow,
     records: &RowRecords,
-    posting: &PostingRecord,
+    change: &Change,
 ) -> Result<bool, ViewError> {
-    let origin = &posting.change.origin;
-    Ok(match posting.outcome {
-        _ if records.void_ids.contains(&origin.id) => false,
-        Outcome::Applied => true,
-        Outcome::Rejected(_) if records.corrected_ids.contains(&origin.id) => true,
-        // The correction of an open conflict posts nothing if the conflict has missed a count. It then sets no flag for
-        // a receipt that it omits either.
-        Outcome::Rejected(_) => {
-            let periods = &history.writer.periods;
-            let period = periods.find_period(posting.checkpoint_count);
-            row.is_repost_skipped(
-                posting.observed_counts,
-                ConflictOrigin::describe_period(origin.id, period, periods, history.rows)?,
-                history.writer.rules_version,
-            ) && (records.omitted_ids.contains(&origin.id) || is_open_conflict(history, origin.id)?)
-        }
-    })
+    let id = change.origin.id;
+    if records.void_ids.contains(&id) {
+        return Ok(false);
+    }
+    if change.is_applied || records.corrected_ids.contains(&id) {
+        return Ok(true);
+    }
+    // The correction of an open conflict posts nothing if the conflict has missed a count. It then sets no flag for
+    // a receipt that it omits either.
+    let periods = &history.writer.periods;
+    let period = periods.find_period(change.stated_checkpoint_count);
+    Ok(row.is_repost_skipped(
+        change.observed_counts,
+        ConflictOrigin::describe_period(id, period, periods, history.rows)?,
+        history.writer.rules_version,
+    ) && (records.omitted_ids.contains(&id) || is_open_conflict(history, id)?))
 }
 
 /// Returns the delta and the flag of the line for `row`, or `None` if it would change nothing.

@@ -1,19 +1,20 @@
 //! Reads the records of the lots of one item from the posting index, in up to three passes.
 
-use std::collections::BTreeMap;
 use std::collections::hash_map::Entry;
+use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use foldhash::HashMap;
-use kumo_clock::ClockMap;
-use kumo_view::{ConfirmedHistory, HubClocks, ViewError};
+use kumo_view::{ConfirmedHistory, ViewError};
 
-use super::records::{PostingRecord, Progress, RowRecords};
-use super::replay::{Count, Timeline};
-use crate::postings::{ItemReader, PostingFlags, PostingIndex, Source, SourceReader, get_item_key};
-use crate::rows::{StockRow, WriterPeriod, decode_key};
+use super::plan::DueRow;
+use super::records::{Progress, RowRecords};
+use super::replay::{Change, Count, Timeline};
+use super::sources::{Evidence, SourceTable};
+use crate::postings::{ItemReader, Posting, PostingFlags, RunSet, get_item_key};
+use crate::rows::{WriterPeriod, decode_key};
 
-/// The entries whose clock evidence is read: two default periods. An older entry is unverified.
-const EVIDENCE_ENTRY_COUNT: u64 = 1 << 25;
+/// Only one thread at a time has more postings than this in memory, which take about 20 MB.
+const MAX_PARALLEL_POSTING_COUNT: usize = 1 << 17;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Pass {
@@ -57,12 +58,9 @@ impl RowPass {
     fn sum_last_posting(&mut self, timeline: &mut Timeline<'_>) {
         let postings = &mut self.records.postings;
         let index = postings.len() - 1;
-        let PostingRecord {
-            change, outcome, ..
-        } = postings[index];
+        let change = postings[index];
         let orders = (self.counts.iter()).map(|count| timeline.find_certain_order(count, &change));
-        let is_in_effect =
-            outcome.is_applied() && !self.records.void_ids.contains(&change.origin.id);
+        let is_in_effect = change.is_applied && !self.records.void_ids.contains(&change.origin.id);
         let Some(orders) = orders.collect::<Option<Vec<_>>>().filter(|_| is_in_effect) else {
             return;
         };
@@ -75,9 +73,9 @@ impl RowPass {
             Entry::Vacant(entry) => _ = entry.insert(None),
             Entry::Occupied(mut entry) => {
                 let sum_index = entry.get_mut().get_or_insert(index);
-                match postings[*sum_index].change.delta.checked_add(change.delta) {
+                match postings[*sum_index].delta.checked_add(change.delta) {
                     Some(sum) if *sum_index != index => {
-                        postings[*sum_index].change.delta = sum;
+                        postings[*sum_index].delta = sum;
                         postings.pop();
                     }
                     _ => *sum_index = index,
@@ -87,56 +85,53 @@ impl RowPass {
     }
 }
 
+/// What the threads of one plan share.
+pub(super) struct SharedInputs<'a> {
+    pub runs: RunSet<'a>,
+    pub evidence: Evidence,
+    /// The most postings of one row in memory.
+    pub max_posting_count: usize,
+    /// Held by the thread that exceeds [`MAX_PARALLEL_POSTING_COUNT`].
+    pub large_item_lock: Mutex<()>,
+}
+
 /// Reads items by ascending key.
 pub(super) struct HistoryReader<'a> {
     history: &'a ConfirmedHistory<'a>,
-    hub_clocks: &'a HubClocks,
-    clocks: ClockMap,
-    max_posting_count: usize,
-    /// One for each [`Pass`].
-    item_readers: [ItemReader<'a>; 3],
-    source_reader: SourceReader<'a>,
-    sources: HashMap<u64, Source>,
+    inputs: &'a SharedInputs<'a>,
+    item_reader: ItemReader<'a>,
+    sources: SourceTable<'a>,
     /// By index, whether a checkpoint has a gap.
     gaps: HashMap<u64, bool>,
+    /// The postings that the passes over the current item have kept.
+    posting_count: usize,
+    large_item_guard: Option<MutexGuard<'a, ()>>,
 }
 
 impl<'a> HistoryReader<'a> {
-    pub fn new(
-        history: &'a ConfirmedHistory<'a>,
-        index: &'a PostingIndex<'a>,
-        hub_clocks: &'a HubClocks,
-        max_posting_count: usize,
-    ) -> Result<Self, ViewError> {
-        let (mut clocks, mut sources) = (ClockMap::new(&hub_clocks.samples), HashMap::default());
-        let start = history.order.length().saturating_sub(EVIDENCE_ENTRY_COUNT);
-        for (position, source) in index.list_sources(start)?.into_iter().rev() {
-            (source.evidence).inspect(|&evidence| clocks.insert_evidence(source.writer, evidence));
-            sources.insert(position, source);
-        }
-        Ok(Self {
+    pub fn new(history: &'a ConfirmedHistory<'a>, inputs: &'a SharedInputs<'a>) -> Self {
+        Self {
             history,
-            hub_clocks,
-            clocks,
-            max_posting_count,
-            item_readers: [(); 3].map(|()| index.create_item_reader()),
-            source_reader: index.create_source_reader(),
-            sources,
+            inputs,
+            item_reader: inputs.runs.create_item_reader(),
+            sources: SourceTable::new(&inputs.evidence, inputs.runs),
             gaps: HashMap::default(),
-        })
+            posting_count: 0,
+            large_item_guard: None,
+        }
     }
 
     pub fn create_timeline(&self) -> Timeline<'_> {
-        Timeline::new(&self.clocks, self.hub_clocks)
+        self.sources.create_timeline()
     }
 
-    /// Reads `rows`, which are the lots of one item by ascending key.
+    /// Reads `rows`, which are the lots of one item by ascending key. The previous result must have been dropped.
     pub fn read_item(
         &mut self,
-        rows: &[(Vec<u8>, StockRow)],
-        new_count_totals: &BTreeMap<Vec<u8>, usize>,
+        rows: &[DueRow],
         needs_variances: bool,
     ) -> Result<Vec<RowHistory>, ViewError> {
+        (self.posting_count, self.large_item_guard) = (0, None);
         let mut balances = Vec::from_iter(rows.iter().map(|_| RowPass::default()));
         self.run_pass(Pass::Balance, rows, &mut balances)?;
         let mut sums = Vec::from_iter(balances.iter_mut().map(
@@ -150,17 +145,16 @@ impl<'a> HistoryReader<'a> {
             },
         ));
         self.run_pass(Pass::Sums, rows, &mut sums)?;
-        let mut variances =
-            Vec::from_iter((balances.iter().zip(rows)).map(|(row, (key, stock))| {
-                RowPass::new(
-                    row.records
-                        .create_variance_records(
-                            stock.counts.current + stock.counts.previous,
-                            new_count_totals[key],
-                        )
-                        .filter(|_| needs_variances),
-                )
-            }));
+        let mut variances = Vec::from_iter((balances.iter().zip(rows)).map(|(row, due_row)| {
+            RowPass::new(
+                row.records
+                    .create_variance_records(
+                        due_row.row.counts.current + due_row.row.counts.previous,
+                        due_row.new_count_total,
+                    )
+                    .filter(|_| needs_variances),
+            )
+        }));
         self.run_pass(Pass::Variances, rows, &mut variances)?;
         let passes = balances.into_iter().zip(sums).zip(variances);
         Ok(Vec::from_iter(passes.map(
@@ -182,7 +176,7 @@ impl<'a> HistoryReader<'a> {
     fn run_pass(
         &mut self,
         pass: Pass,
-        rows: &[(Vec<u8>, StockRow)],
+        rows: &[DueRow],
         states: &mut [RowPass],
     ) -> Result<(), ViewError> {
         let mut open_count = states
@@ -194,20 +188,22 @@ impl<'a> HistoryReader<'a> {
         }
         let lots = rows
             .iter()
-            .map(|(key, _)| decode_key(key).map(|[_, _, lot]| lot));
+            .map(|row| decode_key(&row.key).map(|[_, _, lot]| lot));
         let lots = lots.collect::<Result<Vec<_>, _>>()?;
-        let (history, mut timeline) = (self.history, Timeline::new(&self.clocks, self.hub_clocks));
-        self.item_readers[pass as usize].visit_postings_backwards(
-            get_item_key(&rows[0].0),
-            &mut |header, posting| {
-                let Ok(index) = lots.binary_search_by_key(&posting.lot, String::as_bytes) else {
+        let (history, max_posting_count) = (self.history, self.inputs.max_posting_count);
+        self.item_reader
+            .visit_bodies_backwards(get_item_key(&rows[0].key), |header, body| {
+                let Ok(index) =
+                    lots.binary_search_by_key(&Posting::decode_lot(body)?, String::as_bytes)
+                else {
                     return Ok(true);
                 };
                 let state = &mut states[index];
                 if state.records.progress != Progress::Open {
                     return Ok(true);
                 }
-                if pass == Pass::Balance && state.records.postings.len() >= self.max_posting_count {
+                let posting = &Posting::decode(body)?;
+                if pass == Pass::Balance && state.records.postings.len() >= max_posting_count {
                     state.records.postings.clear();
                     state.has_dropped_postings = true;
                 }
@@ -216,14 +212,9 @@ impl<'a> HistoryReader<'a> {
                     state.records.progress = Progress::Failed;
                 } else if state
                     .records
-                    .needs_posting(header, posting, self.max_posting_count)
+                    .needs_posting(header, posting, max_posting_count)
                 {
-                    let source = match self.sources.entry(header.source) {
-                        Entry::Occupied(entry) => entry.into_mut(),
-                        Entry::Vacant(entry) => {
-                            entry.insert(self.source_reader.read_source(header)?)
-                        }
-                    };
+                    let source = self.sources.load_source(header)?;
                     let is_in_gap = history.writer.periods.is_outdated(header.checkpoint_index)
                         && *self.gaps.entry(header.checkpoint_index).or_insert_with(|| {
                             (history
@@ -236,28 +227,33 @@ impl<'a> HistoryReader<'a> {
                     state
                         .records
                         .add_posting(header, posting, source, is_in_gap);
-                    if let Some(record) = state.records.postings.get_mut(old_length) {
-                        record.change.origin.follows_every_count = !is_in_gap
-                            && !rows[index].1.has_missed_count(
-                                record.observed_counts,
-                                describe_period(history, record),
+                    if let Some(change) = state.records.postings.get_mut(old_length) {
+                        change.origin.follows_every_count = !is_in_gap
+                            && !(rows[index].row).has_missed_count(
+                                change.observed_counts,
+                                describe_period(history, change),
                             );
                         if pass == Pass::Sums {
-                            state.sum_last_posting(&mut timeline);
+                            state.sum_last_posting(&mut self.sources.create_timeline());
+                        }
+                        self.posting_count += 1;
+                        if self.posting_count == MAX_PARALLEL_POSTING_COUNT {
+                            let guard = self.inputs.large_item_lock.lock();
+                            self.large_item_guard =
+                                Some(guard.unwrap_or_else(PoisonError::into_inner));
                         }
                     }
                 }
                 open_count -= usize::from(state.records.progress != Progress::Open);
                 Ok(open_count > 0)
-            },
-        )
+            })
     }
 }
 
-/// Returns the period of the entry of `posting`, which counts as outdated if it has a gap.
-fn describe_period(history: &ConfirmedHistory<'_>, posting: &PostingRecord) -> WriterPeriod {
+/// Returns the period of the entry of `change`, which counts as outdated if it has a gap.
+fn describe_period(history: &ConfirmedHistory<'_>, change: &Change) -> WriterPeriod {
     let periods = &history.writer.periods;
-    let period = periods.find_period(posting.checkpoint_count);
+    let period = periods.find_period(change.stated_checkpoint_count);
     WriterPeriod {
         period,
         is_outdated: periods.is_period_outdated(period),

@@ -6,24 +6,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kumo_clock::WriterClock;
 use kumo_log::{EntryId, PublicKey};
 use kumo_view::{Outcome, Reason};
 
 use super::replay::{Change, Count, CountTime, Origin};
+use super::sources::SourceClock;
 use super::variances::MAX_DIVIDED_COUNTS;
-use crate::postings::{Header, IMPORT_REASON, LOSS_TAG, Posting, PostingFlags, Source};
+use crate::postings::{Header, IMPORT_REASON, LOSS_TAG, Posting, PostingFlags};
 use crate::rows::RECORDING_MARGIN_SECONDS;
 use crate::{Ledger, reason, tag};
-
-/// A posting, whether or not it is in effect.
-pub(super) struct PostingRecord {
-    pub change: Change,
-    pub outcome: Outcome,
-    pub observed_counts: u64,
-    /// What its entry states, which for a merged chain differs from [`Origin::checkpoint_count`].
-    pub checkpoint_count: u64,
-}
 
 #[derive(Clone, Copy, Default, PartialEq)]
 pub(super) enum Progress {
@@ -49,7 +40,8 @@ pub(super) struct RowRecords {
     pub last_writer: Option<(PublicKey, bool)>,
     /// The earliest date of the counts that are ordered by date, until a count that was recorded before it is read.
     open_date_ms: Option<i64>,
-    pub postings: Vec<PostingRecord>,
+    /// The movements in descending order, whether or not they are in effect.
+    pub postings: Vec<Change>,
     /// Whether an entry may have two attempts. The attempt that counts may then have the time of the retry.
     pub has_duplicate: bool,
     /// Whether `postings` lacks an inflow that precedes one of the counts.
@@ -80,6 +72,7 @@ pub(super) struct RowRecords {
 
 impl RowRecords {
     /// The first checkpoint that the row needs, once it has a count.
+    #[inline]
     pub fn find_start(&self) -> Option<u64> {
         let (min_seen, _) = (self.seen_checkpoints).filter(|_| self.open_date_ms.is_none())?;
         let starts = self
@@ -89,6 +82,7 @@ impl RowRecords {
         Some(starts.fold(min_seen, u64::min))
     }
 
+    #[inline]
     fn get_variance_start(&self) -> Option<u64> {
         (self.variance_start.map(|start| {
             if self.previous_count_index.is_some() {
@@ -112,8 +106,7 @@ impl RowRecords {
         let start = self
             .find_start()
             .filter(|_| self.progress != Progress::Failed);
-        let seen_counts =
-            (self.postings.iter()).map(|posting| posting.change.origin.checkpoint_count);
+        let seen_counts = (self.postings.iter()).map(|change| change.origin.checkpoint_count);
         let variance_start = seen_counts.fold(start.unwrap_or(0), u64::min);
         (needs_previous_count || self.has_superseded_count || Some(variance_start) < start).then(
             || Self {
@@ -126,6 +119,7 @@ impl RowRecords {
     }
 
     /// Sets `progress` for the preceding `posting`, and returns whether the row needs that.
+    #[inline]
     pub fn needs_posting(
         &mut self,
         header: &Header,
@@ -147,7 +141,7 @@ impl RowRecords {
             self.has_earlier_posting = true;
             // A count of earlier rules is no base of a replay, so no date may precede it.
             let end_ms = header.compute_time_ms(RECORDING_MARGIN_SECONDS as i64);
-            let may_precede = |PostingRecord { change, .. }: &PostingRecord| {
+            let may_precede = |change: &Change| {
                 change.origin.checkpoint_count <= header.checkpoint_index
                     || change
                         .occurred_at_ms
@@ -168,11 +162,12 @@ impl RowRecords {
     }
 
     /// A checkpoint that `is_in_gap` may have the entries of a merged chain.
+    #[inline]
     pub fn add_posting(
         &mut self,
         header: &Header,
         posting: &Posting<'_>,
-        source: &Source,
+        source: &SourceClock<'_>,
         is_in_gap: bool,
     ) {
         if posting.type_tag == LOSS_TAG {
@@ -261,9 +256,13 @@ impl RowRecords {
                 // Only a confirmed clock can be compared with a date.
                 let is_verifiable =
                     !flags.contains(PostingFlags::HAS_DATE | PostingFlags::UNCONFIRMED_CLOCK);
+                let timestamp_ms = occurred_at_ms.unwrap_or(origin.timestamp_ms);
                 let origin = Origin {
-                    timestamp_ms: occurred_at_ms.unwrap_or(origin.timestamp_ms),
-                    clock: origin.clock.filter(|_| is_verifiable),
+                    timestamp_ms,
+                    has_clock: is_verifiable,
+                    root_time: source
+                        .convert_timestamp(timestamp_ms)
+                        .filter(|_| is_verifiable),
                     ..origin
                 };
                 self.add_count(Count {
@@ -281,24 +280,24 @@ impl RowRecords {
             (None, _) if flags.precedes_count() => {
                 self.has_undated_inflow |= posting.nominal_delta > 0
             }
-            (None, _) => self.postings.push(PostingRecord {
-                change: Change {
-                    origin,
-                    delta: (self.amended_deltas.remove(&(origin.id, occurred_at_ms)))
-                        .map_or(posting.nominal_delta, |delta| {
-                            posting.nominal_delta.saturating_add(delta)
-                        }),
-                    occurred_at_ms,
-                    follows_counts: flags.follows_counts(),
-                },
-                outcome,
+            (None, _) => self.postings.push(Change {
+                origin,
+                delta: (self.amended_deltas.remove(&(origin.id, occurred_at_ms)))
+                    .map_or(posting.nominal_delta, |delta| {
+                        posting.nominal_delta.saturating_add(delta)
+                    }),
+                occurred_at_ms,
+                follows_counts: flags.follows_counts(),
+                is_applied: outcome.is_applied(),
+                is_posted: false,
                 observed_counts: posting.observed_counts,
-                checkpoint_count,
+                stated_checkpoint_count: checkpoint_count,
             }),
         }
     }
 
     /// A movement with `before_count` cancels its own variance, and is no change either.
+    #[inline]
     fn add_variance(&mut self, header: &Header, posting: &Posting<'_>) {
         let (offset, variance) = match posting.counted {
             _ if posting.flags.contains(PostingFlags::NO_EFFECT) => return,
@@ -349,31 +348,23 @@ impl RowRecords {
     }
 }
 
-fn build_origin(
-    header: &Header,
-    posting: &Posting<'_>,
-    &Source {
-        log,
-        writer,
-        evidence,
-    }: &Source,
-) -> Origin {
+#[inline]
+fn build_origin(header: &Header, posting: &Posting<'_>, source: &SourceClock<'_>) -> Origin {
+    let timestamp_ms = header.compute_time_ms(0);
     Origin {
         id: EntryId {
-            log,
+            log: source.log,
             index: header.entry_index,
         },
-        writer,
+        source_index: source.index,
         operation_index: posting.operation_index,
         checkpoint_index: header.checkpoint_index,
         checkpoint_count: header.checkpoint_index - posting.missed_checkpoint_count,
-        timestamp_ms: header.compute_time_ms(0),
-        clock: evidence.map(|evidence| WriterClock {
-            writer,
-            clock: evidence.clock,
-        }),
+        timestamp_ms,
+        has_clock: true,
+        root_time: source.convert_timestamp(timestamp_ms),
         has_corrected_clock: posting.flags.contains(PostingFlags::UNCONFIRMED_CLOCK)
-            && evidence.is_some_and(|evidence| evidence.sample.is_some()),
+            && source.has_sample,
         follows_every_count: false,
         is_ordered_by_date: posting.counted.is_some()
             && posting.flags.contains(PostingFlags::ORDERED_BY_DATE),

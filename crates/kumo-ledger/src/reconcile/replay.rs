@@ -2,9 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use kumo_clock::{ClockMap, TimeDifference, Timestamp, WriterClock};
-use kumo_log::{EntryId, PublicKey};
+use kumo_clock::{ClockMap, RootTime, TimeDifference, Timestamp, WriterClock};
+use kumo_log::EntryId;
 use kumo_view::HubClocks;
+
+use super::sources::SourceClock;
 
 const MAX_RECORDING_DELAY_MS: u64 = 1000 * crate::MAX_RECORDING_DELAY_SECONDS;
 /// A row with more counts that may be the last stays flagged, which bounds the work for it.
@@ -14,7 +16,8 @@ const MAX_BASE_COUNT: usize = 16;
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Origin {
     pub id: EntryId,
-    pub writer: PublicKey,
+    /// The index of its [`SourceClock`].
+    pub source_index: u32,
     /// The operation's index in its entry.
     pub operation_index: u32,
     /// The checkpoint that confirmed the entry.
@@ -22,7 +25,10 @@ pub(super) struct Origin {
     /// The number of checkpoints that its writer had seen.
     pub checkpoint_count: u64,
     pub timestamp_ms: i64,
-    pub clock: Option<WriterClock>,
+    /// Whether the clock of its source can verify `timestamp_ms`.
+    pub has_clock: bool,
+    /// `timestamp_ms` on the root of that clock, if it has exactly one.
+    pub root_time: Option<RootTime>,
     /// Whether its writer may have taken the time from a hub, so that it confirms no clock.
     pub has_corrected_clock: bool,
 
@@ -34,6 +40,7 @@ pub(super) struct Origin {
 
 impl Origin {
     /// Whether the writer of `self` is known to have seen `other`. At least one of the two is a count.
+    #[inline]
     pub fn follows(&self, other: &Self) -> bool {
         let get_offset = |origin: &Self| (origin.id.index, origin.operation_index);
         if self.is_ordered_by_date && self.id != other.id {
@@ -42,13 +49,6 @@ impl Origin {
         self.follows_every_count
             || other.checkpoint_index < self.checkpoint_count
             || (self.id.log == other.id.log && get_offset(other) < get_offset(self))
-    }
-
-    fn to_timestamp(self) -> Option<Timestamp> {
-        Some(Timestamp {
-            clock: self.clock?,
-            timestamp_ms: self.timestamp_ms,
-        })
     }
 }
 
@@ -78,6 +78,13 @@ pub(super) struct Change {
     pub occurred_at_ms: Option<i64>,
     /// Whether its client states that it followed each count that its writer had seen.
     pub follows_counts: bool,
+    /// Whether its entry was applied.
+    pub is_applied: bool,
+    /// Whether the row's balance includes it.
+    pub is_posted: bool,
+    pub observed_counts: u64,
+    /// What its entry states, which for a merged chain differs from [`Origin::checkpoint_count`].
+    pub stated_checkpoint_count: u64,
 }
 
 /// The result of a replay.
@@ -95,23 +102,38 @@ struct Order {
     is_certain: bool,
 }
 
+/// The reconciling hub's wall clock.
+#[derive(Clone, Copy)]
+pub(super) struct HubTime {
+    now: Timestamp,
+    /// Whether it agrees with another hub's, if there is one.
+    agrees_with_peer: Option<bool>,
+}
+
+impl HubTime {
+    pub fn new(hub: &HubClocks) -> Self {
+        Self {
+            now: hub.now,
+            agrees_with_peer: hub.samples.agrees_with_peer(hub.now.clock.clock),
+        }
+    }
+}
+
 /// Orders events by causality where that is known, and otherwise by verified clocks.
 pub(super) struct Timeline<'a> {
     clocks: &'a ClockMap,
-    /// A reading of the reconciling hub's wall clock.
-    hub_time: Timestamp,
-    /// Whether that clock agrees with another hub's, if there is one.
-    hub_agrees_with_peer: Option<bool>,
+    sources: &'a [SourceClock<'a>],
+    hub: HubTime,
     /// The clocks of each comparison that lacked evidence.
     pub unverified_clocks: BTreeSet<WriterClock>,
 }
 
 impl<'a> Timeline<'a> {
-    pub fn new(clocks: &'a ClockMap, hub: &HubClocks) -> Self {
+    pub fn new(clocks: &'a ClockMap, hub: HubTime, sources: &'a [SourceClock<'a>]) -> Self {
         Self {
             clocks,
-            hub_time: hub.now,
-            hub_agrees_with_peer: hub.samples.agrees_with_peer(hub.now.clock.clock),
+            sources,
+            hub,
             unverified_clocks: BTreeSet::new(),
         }
     }
@@ -219,10 +241,11 @@ impl<'a> Timeline<'a> {
         estimate
     }
 
-    /// Returns the balance of [`Self::replay_changes`], without the clock comparisons that only its certainty needs.
+    /// Returns what `count` found plus the posted `changes` that followed it, without the clock comparisons that only
+    /// certainty needs.
     pub fn compute_balance(&mut self, count: &Count, changes: &[Change]) -> i128 {
         let later_deltas = (changes.iter())
-            .filter(|change| self.estimate_order(count, change, false).is_later)
+            .filter(|change| change.is_posted && self.estimate_order(count, change, false).is_later)
             .map(|change| i128::from(change.delta));
         i128::from(count.counted) + later_deltas.sum::<i128>()
     }
@@ -234,11 +257,13 @@ impl<'a> Timeline<'a> {
     }
 
     /// Whether the goods of `change` moved after `count`.
+    #[inline(always)]
     fn order_change(&mut self, count: &Count, change: &Change) -> Order {
         self.estimate_order(count, change, true)
     }
 
     /// Like [`Self::order_change`], but only `is_later` is valid unless `needs_certainty` is set.
+    #[inline(always)]
     fn estimate_order(&mut self, count: &Count, change: &Change, needs_certainty: bool) -> Order {
         let order = self.order_change_by_times(count, change, needs_certainty);
         match count.time == CountTime::Imported
@@ -253,6 +278,7 @@ impl<'a> Timeline<'a> {
         }
     }
 
+    #[inline(always)]
     fn order_change_by_times(
         &mut self,
         count: &Count,
@@ -263,7 +289,7 @@ impl<'a> Timeline<'a> {
         // The node that saves a count from paper may have seen movements that followed it.
         if count.time == CountTime::Dated
             && count.origin.follows(&change.origin)
-            && (self.measure_difference(&count.origin, change.origin.to_timestamp()))
+            && (self.measure_between(&count.origin, &change.origin))
                 .is_some_and(|difference| difference.estimate_ms > difference.error_ms as i64)
         {
             order = self.compare_times(&count.origin, &change.origin);
@@ -287,6 +313,7 @@ impl<'a> Timeline<'a> {
     }
 
     /// Whether the entry `second` followed `first`. A count includes whatever its writer had seen.
+    #[inline(always)]
     fn compare_entries(&mut self, first: &Origin, second: &Origin) -> Order {
         if second.follows(first) || first.follows(second) {
             return Order {
@@ -298,8 +325,9 @@ impl<'a> Timeline<'a> {
     }
 
     /// Whether the work of `second` followed that of `first`, by their clocks alone.
+    #[inline(always)]
     fn compare_times(&mut self, first: &Origin, second: &Origin) -> Order {
-        match self.measure_difference(first, second.to_timestamp()) {
+        match self.measure_between(first, second) {
             Some(TimeDifference {
                 estimate_ms,
                 error_ms,
@@ -317,26 +345,25 @@ impl<'a> Timeline<'a> {
     /// Whether `occurred_at_ms` of `movement` follows `count`. A date is an absolute time, so it is compared with
     /// the count's time on three wall clocks: both writers' and the hub's. Returns `None` unless all give the same
     /// order, and another machine confirms one of them.
+    #[inline(never)]
     fn compare_date(
         &mut self,
         count: &Origin,
         movement: &Origin,
         occurred_at_ms: i64,
     ) -> Option<Order> {
-        let to_entry = self.measure_difference(count, movement.to_timestamp())?;
-        let to_hub = self.measure_difference(count, Some(self.hub_time))?;
+        let to_entry = self.measure_between(count, movement)?;
+        let to_hub = self.measure_difference(count, Some(self.hub.now))?;
         let error_ms = to_entry.error_ms.max(to_hub.error_ms);
         let count_times = [
-            (count.clock?.writer, count.timestamp_ms),
+            (self.get_source(count).writer, count.timestamp_ms),
             (
-                movement.clock?.writer,
+                self.get_source(movement).writer,
                 movement.timestamp_ms.saturating_sub(to_entry.estimate_ms),
             ),
             (
-                self.hub_time.clock.writer,
-                self.hub_time
-                    .timestamp_ms
-                    .saturating_sub(to_hub.estimate_ms),
+                self.hub.now.clock.writer,
+                self.hub.now.timestamp_ms.saturating_sub(to_hub.estimate_ms),
             ),
         ];
         let is_corrected = [
@@ -354,13 +381,13 @@ impl<'a> Timeline<'a> {
             });
         // The clock of an only machine is all that there is to trust.
         let is_confirmed = comparisons
-            .chain(self.hub_agrees_with_peer)
+            .chain(self.hub.agrees_with_peer)
             .max()
             .unwrap_or(true);
 
         // A clerk who enters a movement right after a count of the same device has dated it against that count's clock.
         let is_prompt = movement.follows(count)
-            && movement.writer == count.writer
+            && self.get_source(movement).writer == self.get_source(count).writer
             && to_entry.estimate_ms.unsigned_abs() <= MAX_RECORDING_DELAY_MS;
         let mut order = Order {
             is_later: occurred_at_ms >= count.timestamp_ms,
@@ -381,12 +408,39 @@ impl<'a> Timeline<'a> {
         is_confirmed.then_some(order)
     }
 
+    fn get_source(&self, origin: &Origin) -> &SourceClock<'a> {
+        &self.sources[origin.source_index as usize]
+    }
+
+    fn get_timestamp(&self, origin: &Origin) -> Option<Timestamp> {
+        Some(Timestamp {
+            clock: self.get_source(origin).clock.filter(|_| origin.has_clock)?,
+            timestamp_ms: origin.timestamp_ms,
+        })
+    }
+
+    #[inline]
+    fn measure_between(&mut self, start: &Origin, end: &Origin) -> Option<TimeDifference> {
+        if let (Some(start_time), Some(end_time)) = (&start.root_time, &end.root_time)
+            && let difference @ Some(_) =
+                start_time.measure_difference(end_time, [start.timestamp_ms, end.timestamp_ms])
+        {
+            debug_assert_eq!(
+                difference,
+                self.measure_difference(start, self.get_timestamp(end))
+            );
+            return difference;
+        }
+        self.measure_difference(start, self.get_timestamp(end))
+    }
+
+    #[inline(never)]
     fn measure_difference(
         &mut self,
         start: &Origin,
         end: Option<Timestamp>,
     ) -> Option<TimeDifference> {
-        let (start, end) = start.to_timestamp().zip(end)?;
+        let (start, end) = self.get_timestamp(start).zip(end)?;
         let difference = self.clocks.measure_difference(start, end);
         if difference.is_none() {
             self.unverified_clocks.extend([start.clock, end.clock]);

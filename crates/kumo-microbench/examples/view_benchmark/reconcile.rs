@@ -9,7 +9,9 @@ use kumo_ledger::postings::{RunLengths, extend_index};
 use kumo_log::{Payload, PublicKey, pack};
 use kumo_order::TailSnapshot;
 use kumo_store::{DiskFileSystem, Storage, StorageConfig};
-use kumo_view::{ConfirmedHistory, HubClocks, ViewConfig, ViewKind, Writer};
+use kumo_view::{
+    ConfirmedHistory, HistoryThreads, HubClocks, ViewConfig, ViewKind, ViewReader, Writer,
+};
 use rustix::time::{ClockId as SystemClock, clock_gettime};
 
 use crate::{fixture::History, open_disk_view, run_until_idle};
@@ -23,6 +25,39 @@ pub struct ReconcileArguments {
     hub_directory: PathBuf,
     /// Keeps the view and the index for later runs, and receives the operations as `operations.jsonl`.
     output_directory: PathBuf,
+    /// The threads of the plan.
+    #[arg(long, default_value_t = 4)]
+    threads: usize,
+}
+
+struct Hub<'a> {
+    view: &'a ViewReader,
+    writer: Writer,
+    directory: &'a Path,
+    thread_count: usize,
+}
+
+impl Hub<'_> {
+    fn borrow_history(&self) -> ConfirmedHistory<'_> {
+        ConfirmedHistory {
+            rows: self.view,
+            order: self.view,
+            writer: &self.writer,
+            data_directory: self.directory,
+            pending_entry_count: 0,
+            threads: Some(self),
+        }
+    }
+}
+
+impl HistoryThreads for Hub<'_> {
+    fn run_on_each(&self, job: &(dyn Fn(&ConfirmedHistory<'_>) + Sync)) {
+        std::thread::scope(|scope| {
+            for _ in 0..self.thread_count {
+                scope.spawn(|| job(&self.borrow_history()));
+            }
+        });
+    }
 }
 
 pub fn run_reconcile(arguments: &ReconcileArguments) -> Result<()> {
@@ -58,14 +93,17 @@ pub fn run_reconcile(arguments: &ReconcileArguments) -> Result<()> {
     let key = chain.confirmers().keys[0];
     let clocks = read_hub_clocks(&hub_data_directory, key)?;
     let writer = Writer::from_chain(&chain, key, chain.checkpoint_count());
-    let history = ConfirmedHistory {
-        rows: &view,
-        order: &view,
-        writer: &writer,
-        data_directory: directory,
+    let hub = Hub {
+        view: &view,
+        writer,
+        directory,
+        thread_count: arguments.threads,
     };
-    let mut reconciler = (view.application().create_reconciler(writer.rules_version))
-        .context("the rules have no reconciler")?;
+    let history = hub.borrow_history();
+    let mut reconciler = (view
+        .application()
+        .create_reconciler(hub.writer.rules_version))
+    .context("the rules have no reconciler")?;
     measure_step("scan of the stock table", || {
         Ok(reconciler.observe_history(&history, Duration::ZERO)?)
     })?;
@@ -74,8 +112,12 @@ pub fn run_reconcile(arguments: &ReconcileArguments) -> Result<()> {
     })?;
     let byte_count: usize = operations.iter().map(Vec::len).sum();
     println!("{} operations, {byte_count} bytes", operations.len());
-    let lines = (operations.iter()).map(|bytes| format!("{}\n", kumo_ledger::format_operation(bytes)));
-    Ok(fs::write(directory.join("operations.jsonl"), String::from_iter(lines))?)
+    let lines =
+        (operations.iter()).map(|bytes| format!("{}\n", kumo_ledger::format_operation(bytes)));
+    Ok(fs::write(
+        directory.join("operations.jsonl"),
+        String::from_iter(lines),
+    )?)
 }
 
 fn has_large_reconcile(pack_bytes: &[u8]) -> Result<bool> {
@@ -84,13 +126,15 @@ fn has_large_reconcile(pack_bytes: &[u8]) -> Result<bool> {
             if bytes.len() >= MIN_RECONCILE_BYTES && kumo_ledger::format_operation(bytes).get().contains("stock.reconcile"))
     };
     Ok(pack::decode(pack_bytes)?.iter().any(|slice| {
-        (0..slice.entries.len()).any(|offset| is_large_reconcile(slice.entries.get_content(offset).payload))
+        (0..slice.entries.len())
+            .any(|offset| is_large_reconcile(slice.entries.get_content(offset).payload))
     }))
 }
 
 /// Returns the clock samples that the hub has stored, and the time of the last one.
 fn read_hub_clocks(data_directory: &Path, writer: PublicKey) -> Result<HubClocks> {
-    let state: serde_json::Value = serde_json::from_slice(&fs::read(data_directory.join("clock.json"))?)?;
+    let state: serde_json::Value =
+        serde_json::from_slice(&fs::read(data_directory.join("clock.json"))?)?;
     let tracker = &state["version_1"]["tracker"];
     let clock: ClockId = serde_json::from_value(tracker["current"]["id"].clone())?;
     let timestamp_ms = (tracker["hub_samples"]["samples"].as_array())
@@ -98,7 +142,10 @@ fn read_hub_clocks(data_directory: &Path, writer: PublicKey) -> Result<HubClocks
         .context("clock.json has no sample")?;
     Ok(HubClocks {
         samples: serde_json::from_value(tracker["hub_samples"].clone())?,
-        now: Timestamp { clock: WriterClock { writer, clock }, timestamp_ms },
+        now: Timestamp {
+            clock: WriterClock { writer, clock },
+            timestamp_ms,
+        },
     })
 }
 

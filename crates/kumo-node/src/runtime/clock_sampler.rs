@@ -10,7 +10,7 @@ use kumo_view::ViewKind;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use super::reconciliation::BackgroundClient;
+use super::background::BackgroundClient;
 
 const DEVICE_INTERVAL: Duration = Duration::from_secs(3600);
 const HUB_INTERVAL: Duration = Duration::from_secs(60);

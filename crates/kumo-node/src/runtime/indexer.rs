@@ -1,15 +1,16 @@
 //! Keeps the application's index of a confirmer's history current.
 
 use std::path::{Path, PathBuf};
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 use std::{fs, io};
 
 use kumo_view::{ViewKind, ViewReader};
 use tokio::time::sleep;
 
-use super::reconciliation::BackgroundClient;
+use super::background::BackgroundClient;
+use super::merge_pacing::{INDEXING_INTERVAL, is_indexing_due};
 
-const INDEXING_INTERVAL: Duration = Duration::from_secs(5);
 /// The pause after a failure, such as a full disk or history that is still being fetched.
 const RETRY_INTERVAL: Duration = Duration::from_secs(30);
 
@@ -68,47 +69,117 @@ pub(super) fn truncate_index(client: &BackgroundClient) -> io::Result<()> {
     (foreign_files.into_iter()).try_for_each(|(path, _)| fs::remove_file(path))
 }
 
+/// Compacts the index, and extends it unless the reconciler's thread does.
 pub(super) async fn run_indexer(client: &BackgroundClient) {
-    let mut routes = client.shared.hub_route.subscribe();
+    let (mut routes, mut indexer) = (client.shared.hub_route.subscribe(), Indexer::new(false));
     while routes
         .wait_for(|route| route.confirmer_epoch.is_some())
         .await
         .is_ok()
     {
-        let is_current = match client.shared.view.read(ViewKind::Confirmed) {
-            Some(reader) => update_index(client, &reader).await,
-            None => true,
+        let Ok(status) = client.fetch_backlog_status().await else {
+            sleep(RETRY_INTERVAL).await;
+            continue;
         };
-        sleep(if is_current {
-            INDEXING_INTERVAL
-        } else {
-            RETRY_INTERVAL
-        })
-        .await;
+        let has_worked = client
+            .shared
+            .view
+            .read(ViewKind::Confirmed)
+            .is_some_and(|reader| {
+                indexer.compact_index(client, &reader)
+                    || (!client.is_reconciling.load(Ordering::Relaxed)
+                        && indexer.run_due_step(
+                            client,
+                            &reader,
+                            status.count_pending(reader.length()),
+                        ))
+            });
+        if !has_worked {
+            sleep(INDEXING_INTERVAL).await;
+        }
     }
 }
 
-/// Indexes at least the entries of the confirmed `reader`. Returns false after a failure.
-pub(super) async fn update_index(client: &BackgroundClient, reader: &ViewReader) -> bool {
-    while let Some(service) = reader.application().get_history_service() {
-        match service.extend_index(reader, &client.directory.data_path(), &|| {
-            client.shared.is_stopped()
-        }) {
-            Ok(false) => break,
-            Ok(true) => {
-                super::allocator::release_thread_memory();
-                if let Err(error) =
-                    record_indexed_chain(&client.directory.data_path(), reader.chain())
-                {
-                    tracing::debug!(%error, "cannot record the indexed chain");
-                }
-            }
-            Err(error) => {
-                tracing::debug!(%error, "history is not indexed yet");
-                return false;
+/// One thread's work on the index. Each method returns whether it has done a step.
+pub(super) struct Indexer {
+    is_reconciling: bool,
+    /// When the index last had all confirmed entries that it stores.
+    current_at: Option<Duration>,
+    /// After a failure, when to extend the index again, and when to compact it again.
+    extension_retry_at: Duration,
+    compaction_retry_at: Duration,
+}
+
+impl Indexer {
+    pub fn new(is_reconciling: bool) -> Self {
+        Self {
+            is_reconciling,
+            current_at: None,
+            extension_retry_at: Duration::ZERO,
+            compaction_retry_at: Duration::ZERO,
+        }
+    }
+
+    /// Calls [`Self::run_step`] if a batch is due, while `pending_count` entries are yet to reach `reader`.
+    pub fn run_due_step(
+        &mut self,
+        client: &BackgroundClient,
+        reader: &ViewReader,
+        pending_count: u64,
+    ) -> bool {
+        let now = client.shared.clock.read_monotonic();
+        let elapsed = self.current_at.map_or(Duration::MAX, |time| now - time);
+        let unindexed_count = count_unindexed(client, reader).unwrap_or(0);
+        now >= self.extension_retry_at
+            && is_indexing_due(unindexed_count, pending_count, elapsed, self.is_reconciling)
+            && self.run_step(client, reader)
+    }
+
+    /// Indexes the next entries of the confirmed `reader`.
+    pub fn run_step(&mut self, client: &BackgroundClient, reader: &ViewReader) -> bool {
+        let Some(service) = reader.application().get_history_service() else {
+            return false;
+        };
+        let (_guard, data_path) = (client.index_lock.lock(), client.directory.data_path());
+        let result = service.extend_index(reader, &data_path, &|| client.shared.is_stopped());
+        let now = client.shared.clock.read_monotonic();
+        let has_extended = result.unwrap_or_else(|error| {
+            tracing::debug!(%error, "history is not indexed yet");
+            self.extension_retry_at = now + RETRY_INTERVAL;
+            false
+        });
+        if has_extended {
+            super::allocator::release_thread_memory();
+            if let Err(error) = record_indexed_chain(&data_path, reader.chain()) {
+                tracing::debug!(%error, "cannot record the indexed chain");
             }
         }
-        tokio::task::yield_now().await;
+        if !has_extended || count_unindexed(client, reader) == Some(0) {
+            self.current_at = Some(now);
+        }
+        has_extended
     }
-    true
+
+    fn compact_index(&mut self, client: &BackgroundClient, reader: &ViewReader) -> bool {
+        let service = reader.application().get_history_service();
+        let now = client.shared.clock.read_monotonic();
+        let Some(service) = service.filter(|_| now >= self.compaction_retry_at) else {
+            return false;
+        };
+        let result = service.compact_index(reader, &client.directory.data_path(), &|| {
+            client.shared.is_stopped()
+        });
+        super::allocator::release_thread_memory();
+        result.unwrap_or_else(|error| {
+            tracing::debug!(%error, "cannot compact the index");
+            self.compaction_retry_at = now + RETRY_INTERVAL;
+            false
+        })
+    }
+}
+
+fn count_unindexed(client: &BackgroundClient, reader: &ViewReader) -> Option<u64> {
+    let service = reader.application().get_history_service()?;
+    let indexed_length = service.read_indexed_length(&client.directory.data_path())?;
+    Some(reader.length().saturating_sub(indexed_length))
 }

@@ -9,7 +9,7 @@ use kumo_view::{LocalIndexOwner, LocalIndexStep, SearchContext, ViewError, ViewK
 use tokio::sync::{Notify, watch};
 use tokio::time::{sleep_until, timeout};
 
-use super::reconciliation::BackgroundClient;
+use super::background::BackgroundClient;
 use crate::searches::{decompress_answer, encode_request};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);

@@ -9,9 +9,11 @@
 //! | `kumo-bulk` | decodes backlogs, and encodes what peers download; started on demand |
 //! | `kumo-view` | applies entries, at a low priority |
 //! | `kumo-job` | the replica's background jobs, at the lowest priority |
-//! | `kumo-reconcile` | samples the hubs' clocks, and runs the reconciler on the leader, at the lowest priority |
+//! | `kumo-index` | samples the hubs' clocks, and indexes history, at the lowest priority |
+//! | `kumo-reconcile` | on the leader, runs the reconciler and indexes new entries for it, at a low priority |
 
 pub(crate) mod allocator;
+mod background;
 mod clock;
 mod clock_sampler;
 mod compute_pool;
@@ -20,6 +22,7 @@ mod disk_watchdog;
 mod inbox;
 mod indexer;
 mod local_index;
+mod merge_pacing;
 mod peer_queue;
 mod priority;
 mod reconciliation;

@@ -7,7 +7,7 @@ pub(super) enum Priority {
     Normal,
     /// The camps' uploads and downloads.
     Bulk,
-    /// Reads of other writers' entries. `SCHED_IDLE` would cut the latency of local requests further,
+    /// Reads of other writers' entries, or of reconciled stock. `SCHED_IDLE` would cut the latency of local requests further,
     /// but a busy process on the same cores would then starve the view.
     View,
     /// Nothing soon.

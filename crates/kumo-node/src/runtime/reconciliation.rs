@@ -1,116 +1,44 @@
-//! The thread that verifies this node's clock, indexes a confirmer's history, and runs the leader's [`Reconciler`].
+//! Runs the leader's [`Reconciler`], and saves its operations.
 
+use std::collections::VecDeque;
 use std::error::Error;
-
+use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use kumo_chain::Role;
 use kumo_clock::{Timestamp, WriterClock};
 use kumo_log::{EntryId, PublicKey};
-use kumo_replica::{Reply, Request, RequestError};
-use kumo_view::{ConfirmedHistory, HubClocks, Reconciler, ViewKind, ViewReader, Writer};
-use tokio::sync::oneshot;
+use kumo_replica::RequestError;
+use kumo_view::{
+    ConfirmedHistory, HistoryThreads, HubClocks, MIN_BACKLOG_ENTRIES, Reconciler, ViewKind,
+    ViewReader, Writer,
+};
+use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
-use super::clock_sampler::{run_sampler, sample_other_hubs};
-use super::indexer::{run_indexer, truncate_index, update_index};
-use super::{LocalWork, Priority, RunState, Runtime, Shared, spawn_thread};
-use crate::recovery::UnmergedWrites;
-use crate::{DataDirectory, NodeError, SetupError, is_confirmed};
+use super::background::{BackgroundClient, BacklogStatus};
+use super::clock_sampler::sample_other_hubs;
+use super::indexer::Indexer;
+use super::merge_pacing::{ObservationPacer, POLL_INTERVAL};
+use crate::{NodeError, is_confirmed};
 
-const POLL_INTERVAL: Duration = Duration::from_millis(500);
-/// After observing new entries, the thread sleeps this many times as long as that took.
-const IDLE_RATIO: u32 = 4;
-/// Each write waits for the confirmation of the last, so other writes queue behind few bytes on a slow link.
+/// The size of one write. The core thread prechecks it at once.
 const WRITE_BYTES: usize = 128 << 10;
+/// The writes that may await their confirmation. Other writes queue behind them, and a slow link needs about a tenth of
+/// their bytes.
+const MAX_UNCONFIRMED_WRITES: usize = 24;
+/// The most threads of one plan.
+const MAX_THREAD_COUNT: usize = 4;
 /// The pause after a failure. The next attempt reads the whole view again.
 const RETRY_INTERVAL: Duration = Duration::from_secs(30);
 /// While the leader lacks the writer role, each confirmer with that role waits this much longer than the one before it.
 const RANK_DELAY: Duration = Duration::from_secs(10);
-
-pub(super) fn start_thread(
-    runtime: &Runtime,
-    directory: &DataDirectory,
-    key: PublicKey,
-    site: Option<String>,
-) -> Result<(), SetupError> {
-    let client = BackgroundClient {
-        shared: Arc::clone(&runtime.shared),
-        key,
-        site,
-        directory: directory.clone(),
-    };
-    if let Err(error) = truncate_index(&client) {
-        tracing::warn!(%error, "cannot delete the index of entries that history lacks");
-    }
-    let thread = spawn_thread(
-        &runtime.shared,
-        "kumo-reconcile",
-        Priority::Background,
-        || client.run(),
-    )?;
-    runtime.resources.lock().threads.push(thread);
-    Ok(())
-}
-
-/// Sends requests to the replica, without keeping the node alive as a [`Node`](crate::Node) would.
-pub(super) struct BackgroundClient {
-    pub shared: Arc<Shared>,
-    pub key: PublicKey,
-    pub site: Option<String>,
-    pub directory: DataDirectory,
-}
+/// During a merge, the other hubs' clocks are sampled at this interval, so that the plan at its end need not wait for that.
+const SAMPLING_INTERVAL: Duration = Duration::from_secs(5);
 
 impl BackgroundClient {
-    /// Runs until the node stops.
-    fn run(self) {
-        let runtime = tokio::runtime::Builder::new_current_thread()
-            .enable_time()
-            .build();
-        let (mut run_state, client) = (self.shared.run_state.subscribe(), Arc::new(self));
-        runtime
-            .expect("a runtime without I/O opens no file")
-            .block_on(async {
-                tokio::select! {
-                    _ = run_state.wait_for(|state| *state != RunState::Running) => {}
-                    () = run_sampler(&client) => {}
-                    () = run_reconcilers(&client) => {}
-                    () = run_indexer(&client) => {}
-                    () = super::local_index::run_local_indexer(&client) => {}
-                }
-            });
-        client.shared.clock.save_file();
-    }
-
-    pub async fn send_request(&self, request: Request) -> Result<Reply, NodeError> {
-        let (sender, receiver) = oneshot::channel();
-        self.shared
-            .inbox
-            .push_local(LocalWork::Request(request, sender));
-        let result = receiver.await.map_err(|_| NodeError::Stopped)?;
-        Ok(result.map_err(|failure| failure.error)?)
-    }
-
-    /// Returns the id of the last entry.
-    pub async fn save_operations(&self, operations: Vec<Vec<u8>>) -> Result<EntryId, NodeError> {
-        UnmergedWrites::read_file(&self.directory).check_merged(&self.shared.view)?;
-        let request = Request::Write {
-            operations,
-            precheck: true,
-            idempotency: None,
-        };
-        match self.send_request(request).await? {
-            Reply::Written {
-                first, entry_count, ..
-            } => Ok(EntryId {
-                index: first.index + entry_count - 1,
-                ..first
-            }),
-            _ => unreachable!("the reply to a write names its entries"),
-        }
-    }
-
     /// Saves those of `operations` that the precheck accepts, and returns the id of the last entry, if there is one.
     async fn save_accepted_operations(
         &self,
@@ -145,12 +73,14 @@ impl BackgroundClient {
         writer.is_confirmer.then(|| StoredHistory {
             reader,
             writer,
+            data_directory: self.directory.data_path(),
+            pending_entry_count: 0,
             delay: RANK_DELAY * rank as u32,
         })
     }
 }
 
-async fn run_reconcilers(client: &Arc<BackgroundClient>) {
+pub(super) async fn run_reconcilers(client: &Arc<BackgroundClient>) {
     let mut routes = client.shared.hub_route.subscribe();
     while routes
         .wait_for(|route| route.confirmer_epoch.and(route.leader).is_some())
@@ -167,63 +97,184 @@ async fn run_reconcilers(client: &Arc<BackgroundClient>) {
                 rules_version,
             ))
         });
-        if let Some((reconciler, rules_version)) = reconciler
-            && let Err(error) = drive_reconciler(client, reconciler, rules_version).await
-            && !client.shared.is_stopped()
-        {
-            tracing::warn!(
-                "cannot reconcile the view, and tries again in {RETRY_INTERVAL:?}: {error}"
-            );
-            sleep(RETRY_INTERVAL).await;
+        if let Some((reconciler, rules_version)) = reconciler {
+            client.is_reconciling.store(true, Ordering::Relaxed);
+            let result = Driver::new(client, reconciler, rules_version).run().await;
+            client.is_reconciling.store(false, Ordering::Relaxed);
+            if let Err(error) = result
+                && !client.shared.is_stopped()
+            {
+                tracing::warn!(
+                    "cannot reconcile the view, and tries again in {RETRY_INTERVAL:?}: {error}"
+                );
+                sleep(RETRY_INTERVAL).await;
+            }
         }
         sleep(POLL_INTERVAL).await;
     }
 }
 
-/// Runs `reconciler` for as long as this node must reconcile under `rules_version`.
-async fn drive_reconciler(
-    client: &Arc<BackgroundClient>,
-    mut reconciler: Box<dyn Reconciler>,
+/// Runs one reconciler for as long as this node must reconcile under one version of the rules.
+struct Driver<'a> {
+    client: &'a Arc<BackgroundClient>,
+    reconciler: Box<dyn Reconciler>,
     rules_version: u32,
-) -> Result<(), Box<dyn Error>> {
-    let (clock, mut changes) = (&client.shared.clock, client.shared.changes.subscribe());
-    let open_history = || {
-        client
-            .open_history()
-            .filter(|history| history.writer.rules_version == rules_version)
-    };
-    while let Some(stored) = open_history() {
-        let history = ConfirmedHistory {
-            rows: &stored.reader,
-            order: &stored.reader,
-            writer: &stored.writer,
-            data_directory: &client.directory.data_path(),
-        };
-        let now = clock.read_monotonic();
-        let due_at = reconciler.observe_history(&history, now)?;
-        let idle_duration = POLL_INTERVAL.max(IDLE_RATIO * (clock.read_monotonic() - now));
-        let mut operations = Vec::new();
-        if due_at.is_some_and(|due_at| due_at + stored.delay <= now) {
-            sample_other_hubs(client).await;
-            update_index(client, &stored.reader).await;
-            operations = reconciler.plan_operations(&history, &read_hub_clocks(client), now)?;
-            let (operation_count, duration) = (operations.len(), clock.read_monotonic() - now);
-            tracing::info!(operation_count, ?duration, "planned a reconciliation");
+    pacer: ObservationPacer,
+    indexer: Indexer,
+    /// The last sampling of the other hubs' clocks: when it started, and its task.
+    sampling: Option<(Duration, JoinHandle<bool>)>,
+    /// When the last sampling that has ended had started.
+    sampled_at: Option<Duration>,
+}
+
+impl<'a> Driver<'a> {
+    fn new(
+        client: &'a Arc<BackgroundClient>,
+        reconciler: Box<dyn Reconciler>,
+        rules_version: u32,
+    ) -> Self {
+        Self {
+            client,
+            reconciler,
+            rules_version,
+            pacer: ObservationPacer::default(),
+            indexer: Indexer::new(true),
+            sampling: None,
+            sampled_at: None,
         }
-        drop(stored);
-        super::allocator::release_thread_memory();
-        for operations in group_operations(operations) {
-            let Some(id) = client.save_accepted_operations(operations).await? else {
-                continue;
+    }
+
+    fn open_history(&self) -> Option<StoredHistory> {
+        (self.client.open_history())
+            .filter(|history| history.writer.rules_version == self.rules_version)
+    }
+
+    fn read_time(&self) -> Duration {
+        self.client.shared.clock.read_monotonic()
+    }
+
+    async fn run(mut self) -> Result<(), Box<dyn Error>> {
+        let (mut status, mut observed, mut due_at) = (BacklogStatus::default(), None, None);
+        while let Some(mut stored) = self.open_history() {
+            let length = stored.reader.length();
+            if observed != Some((length, false)) {
+                status = self.client.fetch_backlog_status().await?;
+            }
+            let (now, pending_count) = (self.read_time(), status.count_pending(length));
+            stored.pending_entry_count = pending_count;
+            let state = Some((length, pending_count >= MIN_BACKLOG_ENTRIES));
+            let is_due = |due_at: Option<Duration>| {
+                due_at.is_some_and(|due_at| due_at + stored.delay <= now)
             };
-            while open_history().is_some_and(|history| !is_confirmed(&history.reader, id)) {
-                // The loss of the leadership publishes no view.
-                let _ = timeout(POLL_INTERVAL, changes.changed()).await;
+            if (self.pacer.poll(now, pending_count) && state != observed) || is_due(due_at) {
+                (observed, due_at) = (
+                    state,
+                    self.reconciler.observe_history(&stored.borrow(), now)?,
+                );
+                self.pacer
+                    .record_observation(now, self.read_time(), pending_count);
+            }
+            if is_due(due_at) {
+                (observed, due_at) = (None, None);
+                let operations = self.plan_operations(stored, now).await?;
+                if !operations.is_empty() {
+                    self.save_operations(operations).await?;
+                    continue;
+                }
+            } else {
+                if due_at.is_some() && self.pacer.is_near_merge(now) {
+                    self.sample_in_advance(now);
+                }
+                let has_indexed =
+                    self.indexer
+                        .run_due_step(self.client, &stored.reader, pending_count);
+                drop(stored);
+                if has_indexed {
+                    tokio::task::yield_now().await;
+                    continue;
+                }
+            }
+            super::allocator::release_thread_memory();
+            sleep(self.pacer.get_poll_interval(now)).await;
+        }
+        Ok(())
+    }
+
+    /// Starts to sample the other hubs' clocks, unless that is in progress or recent.
+    fn sample_in_advance(&mut self, now: Duration) {
+        if let Some((started_at, task)) = &self.sampling {
+            if !task.is_finished() {
+                return;
+            }
+            self.sampled_at = self.sampled_at.max(Some(*started_at));
+            if now < *started_at + SAMPLING_INTERVAL {
+                return;
             }
         }
-        sleep(idle_duration).await;
+        let client = Arc::clone(self.client);
+        self.sampling = Some((
+            now,
+            tokio::spawn(async move { sample_other_hubs(&client).await }),
+        ));
     }
-    Ok(())
+
+    /// `stored` is the history of the last observation, which was at `now`.
+    async fn plan_operations(
+        &mut self,
+        stored: StoredHistory,
+        now: Duration,
+    ) -> Result<Vec<Vec<u8>>, Box<dyn Error>> {
+        let has_recent_samples =
+            (self.sampled_at).is_some_and(|time| now < time + 3 * SAMPLING_INTERVAL);
+        if !(has_recent_samples && self.pacer.is_near_merge(now)) {
+            sample_other_hubs(self.client).await;
+            self.sampled_at = Some(now);
+        }
+        while self.indexer.run_step(self.client, &stored.reader) {
+            tokio::task::yield_now().await;
+        }
+        let indexed_at = self.read_time();
+        let operations = (self.reconciler).plan_operations(
+            &stored.borrow(),
+            &read_hub_clocks(self.client),
+            now,
+        )?;
+        let (operation_count, duration) = (operations.len(), self.read_time() - now);
+        let (preparation, pending_count) = (indexed_at - now, stored.pending_entry_count);
+        tracing::info!(
+            operation_count,
+            ?duration,
+            ?preparation,
+            pending_count,
+            "planned a reconciliation"
+        );
+        Ok(operations)
+    }
+
+    /// Returns once `operations` are confirmed, so that the next observation sees their effects.
+    async fn save_operations(&self, operations: Vec<Vec<u8>>) -> Result<(), NodeError> {
+        let mut last_ids = VecDeque::new();
+        for operations in group_operations(operations) {
+            let is_full = last_ids.len() == MAX_UNCONFIRMED_WRITES;
+            if let Some(id) = last_ids.pop_front_if(|_| is_full) {
+                self.wait_for_confirmation(id).await;
+            }
+            last_ids.extend(self.client.save_accepted_operations(operations).await?);
+        }
+        if let Some(id) = last_ids.pop_back() {
+            self.wait_for_confirmation(id).await;
+        }
+        Ok(())
+    }
+
+    /// Also returns once this node must no longer reconcile.
+    async fn wait_for_confirmation(&self, id: EntryId) {
+        let mut changes = self.client.shared.changes.subscribe();
+        while (self.open_history()).is_some_and(|history| !is_confirmed(&history.reader, id)) {
+            // The loss of the leadership publishes no view.
+            let _ = timeout(POLL_INTERVAL, changes.changed()).await;
+        }
+    }
 }
 
 /// Divides `operations` into writes of about [`WRITE_BYTES`].
@@ -262,6 +313,37 @@ fn read_hub_clocks(client: &BackgroundClient) -> HubClocks {
 struct StoredHistory {
     reader: ViewReader,
     writer: Writer,
+    data_directory: PathBuf,
+    pending_entry_count: u64,
     /// The time that confirmers of a lower rank get to reconcile a row first.
     delay: Duration,
+}
+
+impl StoredHistory {
+    fn borrow(&self) -> ConfirmedHistory<'_> {
+        ConfirmedHistory {
+            rows: &self.reader,
+            order: &self.reader,
+            writer: &self.writer,
+            data_directory: &self.data_directory,
+            pending_entry_count: self.pending_entry_count,
+            threads: Some(self),
+        }
+    }
+}
+
+impl HistoryThreads for StoredHistory {
+    fn run_on_each(&self, job: &(dyn Fn(&ConfirmedHistory<'_>) + Sync)) {
+        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        std::thread::scope(|scope| {
+            for _ in 1..core_count.min(MAX_THREAD_COUNT) {
+                let builder = std::thread::Builder::new().name("kumo-plan".to_owned());
+                // It inherits this thread's priority.
+                if let Err(error) = builder.spawn_scoped(scope, || job(&self.borrow())) {
+                    tracing::warn!(%error, "planning a reconciliation with fewer threads");
+                }
+            }
+            job(&self.borrow());
+        });
+    }
 }

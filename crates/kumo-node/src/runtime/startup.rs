@@ -121,7 +121,7 @@ pub(crate) fn start_runtime(
     record_data_origin(&data_path);
     start_threads(&runtime, replica, view_worker, duplicate_key, data_path)?;
     if directory.run_mode == RunMode::Member {
-        super::reconciliation::start_thread(
+        super::background::start_threads(
             &runtime,
             directory,
             identity.public_key(),

@@ -83,6 +83,8 @@ pub struct Status {
     pub unconfirmed_entry_count: u64,
     /// On a confirmer, [`Peers::get_fleet_backlog`](kumo_sync::replication::Peers::get_fleet_backlog).
     pub fleet_backlog_count: u64,
+    /// The entries that this node knows to be confirmed. Its view may lack the last of them.
+    pub chain_length: u64,
     /// The entries of this node that are not confirmed.
     pub own_unconfirmed_count: u64,
     /// The entries that wait for their dependencies.
@@ -257,6 +259,7 @@ impl StatusSources<'_> {
         }
         status.unconfirmed_entry_count = counts.held;
         status.fleet_backlog_count = self.context.peers.get_fleet_backlog();
+        status.chain_length = storage.graph().chain().confirmed_length();
         status.own_unconfirmed_count = self.count_own_unconfirmed(storage);
         status.staged_entry_count = counts.staged;
         status.merges = self.fleet.list_merges(storage, &self.context.env);

@@ -261,6 +261,7 @@ impl<'a> SiteIndex<'a> {
     ) -> Result<(), ViewError> {
         store_run(
             &self.directory,
+            super::directory::NEW_RUN_FILE_NAME,
             0,
             replaced_runs,
             &|| self.context.is_cancelled(),

@@ -118,6 +118,8 @@ impl Fleet {
             },
             writer: &writer,
             data_directory: self.data_directory.path(),
+            pending_entry_count: 0,
+            threads: None,
         };
         let operations = match reconciler
             .observe_history(&history, Duration::ZERO)
