@@ -43,6 +43,8 @@ pub(crate) struct Overlay {
     window: Window,
     /// Whether the last checkpoints that met executed entries confirmed them in the same order.
     is_order_confirmed: bool,
+    /// Whether the window has moved behind confirmed entries, and has not been compared with the order since.
+    is_shifted: bool,
     outcomes: OutcomeList,
     /// The roles with which the entries were executed.
     writers: BTreeMap<PublicKey, Writer>,
@@ -61,6 +63,7 @@ impl Overlay {
             spill: Spill::new(store, file_system),
             unrecorded: None,
             is_order_confirmed: false,
+            is_shifted: false,
             window: Window::new(Executor::new(application), 0),
             outcomes: OutcomeList::default(),
             writers: BTreeMap::new(),
@@ -165,6 +168,7 @@ impl Overlay {
             self.changes.record_undo(0);
             self.changes.is_incomplete = true;
         }
+        self.is_shifted = false;
         self.spill.clear();
         self.window = self.window.clone_empty(position);
         self.outcomes = OutcomeList::new(position);
@@ -229,7 +233,8 @@ impl Overlay {
     }
 
     /// Applies a confirmed `batch` to `confirmed`, and moves the overlay behind it. The longest prefix that
-    /// the overlay has executed in the same order is not executed again. Returns the outcomes, and the
+    /// the overlay has executed in the same order is not executed again, nor is a window that is independent of the
+    /// rest of `batch`. Returns the outcomes, and the
     /// number of executed entries.
     ///
     /// With `frees_records`, a batch that displaces the overlay frees its records instead of keeping them for
@@ -274,7 +279,11 @@ impl Overlay {
             self.outcomes.release_before(position);
             return Ok((outcomes, 0));
         }
-        self.undo_to(position, position)?;
+        let mut may_shift =
+            !frees_records && !self.is_spilled() && self.window.can_shift_behind(batch);
+        if !may_shift {
+            self.undo_to(position, position)?;
+        }
         if frees_records {
             self.free_records(position);
         }
@@ -286,6 +295,9 @@ impl Overlay {
             }
             let attempted_count = limit.entry_count.min(batch.order.len() - start);
             limit.record_attempt(attempted_count, outcomes.len() - start);
+            if std::mem::take(&mut may_shift) {
+                self.undo_to(position, position)?;
+            }
             // Records would keep base values from before these changes.
             self.free_records(position);
             confirmed.push_changes(changes);
@@ -297,11 +309,27 @@ impl Overlay {
                     .record_outcome(batch.get_id(item), None, outcome);
             }
         }
-        self.window
-            .skip_batch(batch, &outcomes, &changes.layer, &mut self.changes);
-        self.outcomes = OutcomeList::new(self.window.start());
+        if may_shift && !self.window.has_row_of(&changes.layer) {
+            self.changes.record_undo(position);
+            self.window.shift_to(batch.end());
+            self.outcomes.release_before(position);
+            self.outcomes.shift_positions(executed_count);
+            self.is_shifted = true;
+        } else {
+            self.undo_to(position, position)?;
+            self.window
+                .skip_batch(batch, &outcomes, &changes.layer, &mut self.changes);
+            self.outcomes = OutcomeList::new(self.window.start());
+        }
         confirmed.push_changes(changes);
         Ok((outcomes, executed_count))
+    }
+
+    /// If checkpoints have shifted the overlay since the last call, returns the position up to which it has `order`.
+    pub fn compare_shifted_entries(&mut self, order: &TailOrder) -> Result<Option<u64>, ViewError> {
+        (std::mem::take(&mut self.is_shifted))
+            .then(|| self.window.find_first_difference(order))
+            .transpose()
     }
 
     /// Discards every entry and record, but keeps their outcomes, so that changed ones are reported.
@@ -323,12 +351,11 @@ impl Overlay {
         layer: &Layer,
         confirmed: &ConfirmedView,
     ) -> Result<(), ViewError> {
-        let mut keys = layer.iter().map(|(key, _)| key);
         if self.is_spilled() || self.unrecorded.is_some() {
-            if keys.any(|key| key != SWEEP_CURSOR_KEY) {
+            if layer.iter().any(|(key, _)| key != SWEEP_CURSOR_KEY) {
                 self.reset(confirmed);
             }
-        } else if keys.any(|key| self.window.table().find_slot(key).is_some()) {
+        } else if self.window.has_row_of(layer) {
             self.discard_from(self.window.start(), self.window.start())?;
             self.window.replace_base_rows(layer);
         }

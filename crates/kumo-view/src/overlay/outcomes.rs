@@ -65,6 +65,15 @@ impl OutcomeList {
         }
     }
 
+    /// Adds `offset` to every position.
+    pub fn shift_positions(&mut self, offset: u64) {
+        self.start += offset;
+        let rejections = self.escrow_rejections.iter();
+        self.escrow_rejections = rejections
+            .map(|(position, key)| (position + offset, *key))
+            .collect();
+    }
+
     /// Frees the chunks that end at or before `position`.
     pub fn release_before(&mut self, position: u64) {
         while let Some(&(first, _)) = self

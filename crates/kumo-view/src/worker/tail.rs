@@ -151,8 +151,13 @@ impl ViewWorker {
     /// Applies the next unconfirmed entries, and publishes once there are no more.
     pub(super) fn advance_tail(&mut self, now: Duration) -> Result<Step, ViewError> {
         // Under these conditions a write that undoes an entry also divides the merge, so the round still ends.
-        if (self.get_order()).can_divide_from(self.overlay.end(), self.get_part_length()) {
-            self.add_local_writes(self.shared.get_published().as_deref())?;
+        let write_count = self.get_round().local_write_count;
+        let published =
+            (self.shared.get_published()).filter(|view| view.local_writes.len() > write_count);
+        if published.is_some()
+            && (self.get_order()).can_divide_from(self.overlay.end(), self.get_part_length())
+        {
+            self.add_local_writes(published.as_deref())?;
         }
         if self.apply_tail(
             self.config.step_entry_count as u64,
@@ -189,6 +194,7 @@ impl ViewWorker {
             return Ok(self.overlay.end());
         };
         let position = tracker.update(target)?.max(confirmed_length);
+        let position = (self.overlay.compare_shifted_entries(tracker.order())?).unwrap_or(position);
         self.overlay.undo_to(position, confirmed_length)?;
         Ok(position)
     }

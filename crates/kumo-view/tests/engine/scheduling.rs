@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kumo_view::{ReplicationState, ViewConfig, ViewKind};
+use kumo_view::{ReplicationState, ViewConfig, ViewKind, ViewStatus};
 
 use crate::{
     application::ADD,
@@ -179,6 +179,36 @@ fn an_entry_that_a_bulk_merge_never_confirms_is_shown_within_thirty_seconds() {
         run_for(&mut world, SECOND / 100 * 99);
     }
     assert!(world.get_outcome(id).is_applied());
+}
+
+#[test]
+fn checkpoints_that_change_no_row_of_the_tail_neither_wait_nor_repeat_it() {
+    let mut world = World::new(ViewConfig::default());
+    world.append_operations(2, 0, &[[ADD, 1, 1]; 5000]);
+    world.run_until_published();
+    world.set_quorum(true);
+    let mut confirm_other_write = |account| {
+        let (id, _) = world.write_locally(10_000, &[[ADD, 1, 1]]).unwrap();
+        let (reader, status) = (world.read(ViewKind::Latest), world.handle.get_status());
+        let position = reader.get_receipt(id).unwrap().unwrap().position;
+        world.append_operations(3, 0, &[[ADD, account, 1]]);
+        world.confirm_entries(FAR, 1);
+        run_for(&mut world, Duration::ZERO);
+        let expected = world.chain().confirmed_length();
+        let is_prompt = world.read(ViewKind::Latest).confirmed_length() == expected;
+        run_for(&mut world, SECOND);
+        let (reader, next) = (world.read(ViewKind::Latest), world.handle.get_status());
+        assert_eq!(
+            reader.get_receipt(id).unwrap().unwrap().position,
+            position + 1
+        );
+        assert_eq!(next.reorder_count, status.reorder_count + 1);
+        let count_entries = |status: &ViewStatus| status.entries_applied + status.entries_reused;
+        (is_prompt, count_entries(&next) - count_entries(&status))
+    };
+    let actual = [2, 3, 1, 2].map(&mut confirm_other_write);
+    assert_eq!(actual, [(true, 2), (true, 2), (false, 5004), (true, 2)]);
+    check_converged(&mut world);
 }
 
 #[test]

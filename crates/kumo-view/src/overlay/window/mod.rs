@@ -5,6 +5,7 @@
 
 mod apply;
 mod compaction;
+mod shift;
 mod slots;
 
 use std::{collections::VecDeque, ops::Range};

@@ -85,8 +85,7 @@ impl WindowSlots {
 
     /// Sets the base and the value of the slots whose rows `layer` changes.
     pub fn replace_base_rows(&mut self, table: &mut SlotTable, layer: &Layer) {
-        // A binary search costs about as much as eight hash lookups.
-        if 8 * table.slot_count() < layer.row_count() {
+        if is_search_cheaper(table, layer) {
             for slot in 0..table.slot_count() as SlotId {
                 if let Ok(index) = layer.search(table.get_key(slot)) {
                     self.replace_base(table, slot, layer.get_value(index));
@@ -161,4 +160,10 @@ impl WindowSlots {
         self.hash_change = self.hash_change - table.hash_change(slot, before, value);
         self.touch_slot(slot);
     }
+}
+
+/// Whether searching `layer` for each slot of `table` costs less than looking up each row. A binary search costs about as
+/// much as eight hash lookups.
+pub(super) fn is_search_cheaper(table: &SlotTable, layer: &Layer) -> bool {
+    8 * table.slot_count() < layer.row_count()
 }
