@@ -3,7 +3,7 @@
 use std::{ops::Range, sync::Arc};
 
 use kumo_chain::ChainState;
-use kumo_log::{Entries, Hash, LogHeader, LogId, Run, Slice};
+use kumo_log::{Entries, Hash, LogHeader, LogId, Run, Slice, extend_chain};
 use smallvec::SmallVec;
 
 use crate::{
@@ -217,15 +217,26 @@ impl LogTail {
         if !(confirmed..stored).contains(&length) {
             return Ok(None);
         }
-        if let Some(run) = self.runs.get(length) {
-            return Ok(Some(run.batch.get_end_hash(run.run_index)));
+        let (
+            end,
+            RunRef {
+                batch, run_index, ..
+            },
+        ) = self.get_run(length - 1);
+        if length == end {
+            return Ok(Some(batch.get_end_hash(*run_index)));
         }
-        let mut run = self.load_run_part(length - 1..length)?;
-        if run.slice.start < confirmed {
-            run.slice = run.slice.intersect(confirmed..u64::MAX);
-            run.previous_hash = self.confirmed_hash;
+        let known = batch.find_inner_hash(*run_index, confirmed..=length);
+        let (mut start, mut hash) = known.unwrap_or((confirmed, self.confirmed_hash));
+        if start < length {
+            let part = self.load_run_part(length - 1..length)?;
+            if start < part.slice.start {
+                (start, hash) = (part.slice.start, part.previous_hash);
+            }
+            hash = extend_chain(hash, &part.slice.intersect(start..length).entries);
+            batch.record_inner_hash(*run_index, length, hash, confirmed);
         }
-        Ok(run.compute_hash_at(length))
+        Ok(Some(hash))
     }
 }
 

@@ -1,10 +1,14 @@
 //! A batch of runs that is in memory, or spilled to a block on disk.
 
-use std::{ops::Range, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    ops::{Range, RangeInclusive},
+    sync::Arc,
+};
 
 use bytes::Bytes;
 use kumo_log::{Hash, Run, batch::Batch};
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 
 use crate::spilled_block::SpilledBlock;
 
@@ -63,6 +67,9 @@ pub(crate) struct StoredBatch {
     pub id: BatchId,
     pub entry_count: u64,
     content: RwLock<BatchContent>,
+    /// The chain hashes that have been computed within runs, by run index and log length. Drafting, voting and
+    /// committing each need those at the ends of a checkpoint.
+    inner_hashes: Mutex<BTreeMap<(u32, u64), Hash>>,
 }
 
 #[derive(Clone)]
@@ -79,6 +86,7 @@ impl StoredBatch {
             id,
             entry_count,
             content: RwLock::new(content),
+            inner_hashes: Mutex::default(),
         })
     }
 
@@ -119,6 +127,25 @@ impl StoredBatch {
             BatchContent::Spilled(block) => block.get_end_hash(run_index),
             BatchContent::Unsigned(run) => run.end_hash,
         }
+    }
+
+    /// The greatest of `lengths` at which the chain hash of the run `run_index` is recorded, with that hash.
+    pub fn find_inner_hash(
+        &self,
+        run_index: u32,
+        lengths: RangeInclusive<u64>,
+    ) -> Option<(u64, Hash)> {
+        let keys = (run_index, *lengths.start())..=(run_index, *lengths.end());
+        let hashes = self.inner_hashes.lock();
+        (hashes.range(keys).next_back()).map(|((_, length), hash)| (*length, *hash))
+    }
+
+    /// Records the chain hash of the run `run_index` at `length`, and removes those before `min_length`.
+    pub fn record_inner_hash(&self, run_index: u32, length: u64, hash: Hash, min_length: u64) {
+        let mut hashes = self.inner_hashes.lock();
+        let obsolete_keys = (run_index, 0)..(run_index, min_length);
+        hashes.extract_if(obsolete_keys, |_, _| true).for_each(drop);
+        hashes.insert((run_index, length), hash);
     }
 
     pub fn load_run(&self, run_index: u32) -> Result<Run, LoadError> {

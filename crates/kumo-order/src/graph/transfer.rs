@@ -24,6 +24,9 @@ pub(super) const STORED_RUN_LIMITS: MergeLimits = MergeLimits {
 };
 /// The fewest entries for which a batch is relayed as it arrived instead of merged with others.
 const MIN_REUSED_BATCH_ENTRIES: u64 = 1024;
+/// The fewest entries per signature for that, where runs can be merged. A receiver spends as much on a signature as on
+/// dozens of entries.
+const MIN_REUSED_RUN_ENTRIES: u64 = 32;
 /// Up to this `max_bytes`, encoding again is cheap, and a relayed batch may exceed it only by a quarter.
 const MAX_STRICT_LIMIT_BYTES: usize = 512 << 10;
 /// The number of encoded batches that are kept, because several peers request the same entries.
@@ -135,6 +138,7 @@ impl Graph {
             let is_reused = !is_divided
                 && batch.entry_count >= MIN_REUSED_BATCH_ENTRIES
                 && requested_count * 4 >= batch.entry_count * 3
+                && (batch.is_spilled() || !are_fragmented(&runs, requested_count))
                 && self.is_wholly_relayable();
             if is_reused && !selection.is_empty() {
                 break;
@@ -250,6 +254,12 @@ impl Graph {
         }
         Ok(bytes)
     }
+}
+
+/// Whether `runs`, which are grouped by log and have `entry_count` entries, are short, and merging would remove most.
+fn are_fragmented(runs: &[RequestedRun], entry_count: u64) -> bool {
+    let log_count = runs.chunk_by(|left, right| left.log == right.log).count();
+    runs.len() > 2 * log_count && entry_count < MIN_REUSED_RUN_ENTRIES * runs.len() as u64
 }
 
 /// Sorts `runs` of `batch`, which are grouped by log, by when each began, and keeps the order of each log.

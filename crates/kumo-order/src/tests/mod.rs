@@ -10,3 +10,4 @@ mod many_logs;
 mod random_histories;
 mod run_limits;
 mod spilled_tail;
+mod work;
