@@ -120,6 +120,7 @@ directory and give it a line here. `scripts/check_links.py` checks that.
 - [Stock cards and reports from postings](ledger/stock-cards.md)
 - [One index for cards, reports and the reconciler](ledger/posting-index.md)
 - [A device's own cards without a hub](ledger/site-index.md)
+- [Protected stock that a camp can spend, under frozen rules](ledger/site-escrow.md)
 
 ## The API, the commands, the console and the platforms
 

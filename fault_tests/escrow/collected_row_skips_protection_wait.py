@@ -1,4 +1,4 @@
-"""Escrow: a site waits for a device that lacks a protection, if the admin had seen that site's stock.
+"""Escrow: a site waits for a device that lacks a protection, also if the view has collected its empty row.
 
 The offline tablet-1 knows of 100 units, which tablet-2 then issues. Two periods later, the item becomes protected, and 100 more
 arrive. Each tablet issues what it may. With --control, no period passes, so the view still has the empty row.

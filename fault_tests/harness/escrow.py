@@ -1,5 +1,6 @@
 """Protected stock: grants shares, spends them, and checks that none is spent twice."""
 
+from fault_tests.harness.deployment import wait_for_automatic_writes
 from fault_tests.harness.operations import build_protection, build_stock
 from fault_tests.harness.scenario import check_condition
 from fault_tests.harness.waiting import CONNECTION_ERRORS, wait_until
@@ -20,6 +21,8 @@ def grant_share(hub, device):
         "a confirmed share",
         ignore=CONNECTION_ERRORS,
     )
+    # The nodes' acknowledgements may follow the share, and a later backup must have them.
+    wait_for_automatic_writes(hub, device)
     return {"type": "stock.issue", "site": "north", "item": "insulin", "quantity": shares[0]["quantity"]}
 
 

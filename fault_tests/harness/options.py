@@ -9,7 +9,13 @@ BINARY = os.environ.get("KUMO_BINARY", "KUMO_BINARY is not set")
 # The placeholder of an unset variable appears in the error of the first command.
 OLD_BINARIES = {
     release: os.environ.get(f"KUMO_BINARY_{commit}", f"KUMO_BINARY_{commit} is not set")
-    for release, commit in [("0.1.0", "25C4FD6"), ("preview", "0DCAAE3"), ("0.2.0", "76CF9550"), ("0.3.0", "2DEE6307")]
+    for release, commit in [
+        ("0.1.0", "25C4FD6"),
+        ("preview", "0DCAAE3"),
+        ("0.2.0", "76CF9550"),
+        ("0.3.0", "2DEE6307"),
+        ("0.4.0", "98B94B5D"),
+    ]
 }
 IS_CONTROL = "--control" in sys.argv
 

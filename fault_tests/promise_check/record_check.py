@@ -621,7 +621,9 @@ class Checker:
             for limit in self.list_unseen_operations(entry, "member.set_sites")
         ):
             return None
-        if operation["type"] != "stock.issue" or not operation.get("observed_guaranteed"):
+        # A positive `observed_counter` marks an escrow owner's issue, whose receipt is not `guaranteed`.
+        is_guaranteed = operation.get("observed_guaranteed") and not operation.get("observed_counter")
+        if operation["type"] != "stock.issue" or not is_guaranteed:
             return labels.LOST_SITE
         if entry["position"] < self.raise_length:
             return labels.EARLIER_RULES

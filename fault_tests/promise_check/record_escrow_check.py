@@ -3,7 +3,6 @@
 import collections
 
 from fault_tests.promise_check import record_labels as labels
-from fault_tests.promise_check.record_model import list_dependencies
 
 
 class EscrowChecker:
@@ -13,15 +12,6 @@ class EscrowChecker:
         for step in sorted(checker.by_kind["shelf"], key=lambda step: step["number"]):
             entries = checker.list_effective_entries(checker.entries_by_key.get(step["key"], ()))
             self.steps[step["site"], step["item"], step["lot"]].append(step | {"entries": entries})
-        # The position of the first transfer of each site to each owner.
-        self.transfer_positions = {
-            (operation.get("site"), operation["owner"]): entry["position"]
-            for entry in reversed(checker.history)
-            if entry["kind"] == "operation"
-            and (operation := entry["operation"])["type"] == "escrow.transfer"
-            and entry["reason"] is None
-            and "note" not in operation
-        }
         self.takeovers = list(self.iterate_takeovers())
         self.rows = {(row["site"], row["item"], row["lot"]): row for row in checker.lists["stock"]}
         self.revoked_grants = {
@@ -83,74 +73,6 @@ class EscrowChecker:
             for entry in other["entries"]
         )
 
-    def has_seen_entry(self, entry, other):
-        """Whether `other` is among the checkpoints and the transitive dependencies of `entry`."""
-        pending_entries, visited_positions = [entry], set()
-        while pending_entries:
-            entry = pending_entries.pop()
-            if entry is other or other["position"] < self.checker.checkpoint_ends[entry["checkpoint_count"]]:
-                return True
-            if entry["position"] > other["position"] and entry["position"] not in visited_positions:
-                visited_positions.add(entry["position"])
-                pending_entries += filter(
-                    None, (self.checker.by_id.get(f"{log[:10]}:{index}") for log, index in list_dependencies(entry))
-                )
-        return False
-
-    def is_skipped_reversal(self, reversal, count):
-        """Whether `reversal` is applied after `count`, and its target has missed that count."""
-        target_id = reversal["operation"]["id"]
-        target = self.checker.by_id.get(target_id[:10] + target_id[32:])
-        return (
-            reversal["reason"] is None
-            and count["position"] < reversal["position"]
-            and target
-            and target["reason"] is None
-            and not self.has_seen_entry(target, count)
-        )
-
-    def has_missed_deduction(self, step):
-        """Whether another member's count, which the writer of `step` lacked as confirmed, took units before its position.
-
-        A count that reduced the row has deducted the goods of `step` if it was made later. For a new owner, any such count
-        also deducts the issues from shares that it has not seen, while those units are still reserved.
-        Any count makes the reversal of a concurrent issue skip the row, so the units that the writer has returned are missing.
-        """
-        entry, steps = step["entries"][0], self.steps[step["site"], step["item"], step["lot"]]
-        seen_length = self.checker.checkpoint_ends[entry["checkpoint_count"]]
-        is_new_owner = self.transfer_positions.get((step["site"], step["writer"]), float("inf")) < entry["position"]
-        reversals = [
-            reversal
-            for other in steps
-            if other["action"] == "return" and other["writer"] == step["writer"]
-            for reversal in other["entries"]
-            if reversal["position"] < entry["position"]
-        ]
-        return any(
-            seen_length <= count["position"] < entry["position"]
-            and count["reason"] is None
-            and count["writer"] != entry["writer"]
-            and (
-                count["operation"]["counted"] < count["operation"].get("observed_quantity", 0)
-                and (is_new_owner or other["number"] > step["number"])
-                or any(self.is_skipped_reversal(reversal, count) for reversal in reversals)
-            )
-            for other in steps
-            if other["action"] == "count"
-            for count in other["entries"]
-        )
-
-    def explain_shortage(self, step):
-        """Explains `insufficient_stock` for a claim that no reservation covers."""
-        operation = step["entries"][0]["operation"]
-        return (
-            "reservation" not in operation
-            and not operation.get("observed_guaranteed")
-            and self.has_missed_deduction(step)
-            and self.is_flagged_after(step)
-            and labels.COUNTED_CLAIM
-        )
-
     def explain_rejection(self, step):
         entry = step["entries"][0]
         reason = entry["reason"]
@@ -163,8 +85,6 @@ class EscrowChecker:
             and self.is_flagged_after(step)
         ):
             return labels.REVOKED_ISSUE
-        if reason == "insufficient_stock" and (label := self.explain_shortage(step)):
-            return label
         if reason == "site_not_allowed":
             sites = [step["site"], entry["operation"].get("to", step["site"])]
             return self.is_flagged_after(step) and self.checker.explain_lost_site(entry, sites)

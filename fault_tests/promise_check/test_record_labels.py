@@ -8,7 +8,6 @@ import unittest
 
 from fault_tests.promise_check import record_labels as labels
 from fault_tests.promise_check.record_check import Checker, get_requested_operation
-from fault_tests.promise_check.record_escrow_check import EscrowChecker
 from fault_tests.promise_check.record_load import Connection
 from fault_tests.promise_check.record_stock_check import StockChecker
 
@@ -75,21 +74,6 @@ class LabelTest(unittest.TestCase):
         self.assertEqual(explain_placeholder(create_wipe(20, 21)), labels.DESTROYED_WRITE)
         self.assertFalse(explain_placeholder(create_wipe(40, 41)))
         self.assertFalse(explain_placeholder(create_wipe(5, 6)))
-
-    def test_count_skips_only_the_applied_reversal_of_an_issue_that_missed_it(self):
-        def is_skipped(issue_heads=(), reason=None):
-            history = [
-                create_entry(SECOND_LOG, 0, {"type": "stock.count"}),
-                create_entry(FIRST_LOG, 0, {"type": "kv.put"}, heads=issue_heads),
-                create_entry(FIRST_LOG, 1, {"type": "stock.issue"}),
-                create_entry(FIRST_LOG, 2, {"type": "entry.reverse", "id": f"{FIRST_LOG}:1"}, reason),
-            ]
-            checker = create_checker(history=history)
-            return EscrowChecker(checker).is_skipped_reversal(checker.history[3], checker.history[0])
-
-        self.assertTrue(is_skipped())
-        self.assertFalse(is_skipped(issue_heads=[[SECOND_LOG, 1]]))
-        self.assertFalse(is_skipped(reason="not_found"))
 
     def test_rejected_count_replaces_the_flag_of_a_late_retry_only_if_it_is_corrected(self):
         def has_flagged_rows(reason, decisions=()):

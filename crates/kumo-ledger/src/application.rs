@@ -3,8 +3,9 @@
 use kumo_ledger_frozen::Ledger as FrozenLedger;
 use kumo_ledger_frozen::formats::Prefix;
 use kumo_view::{
-    Application, Context, KeyList, Outcome, Preparation, Raise, Reason, RequestPart, Restriction,
-    RowReader, RowWriter, Rows, Transaction, ViewError, Writer, WriterView,
+    Application, Context, KeyList, Outcome, PlanCache, PlanInput, Preparation, Raise, Reason,
+    RequestPart, Restriction, RowReader, RowWriter, Rows, Shortage, Transaction, ViewError, Writer,
+    WriterView,
 };
 
 use crate::migration::{EARLIER_TABLES, LAST_PERIOD_WITH_EARLIER_ROWS};
@@ -247,7 +248,14 @@ impl Application for Ledger {
     ) -> Result<Vec<Vec<u8>>, ViewError> {
         match writer.rules_version {
             ..FIRST_PERIOD_RULES_VERSION => Ok(Vec::new()),
-            _ => crate::escrow::plan_shares(rows, membership, writer, writer_role_start, now_ms),
+            _ => crate::escrow::plan_shares(&PlanInput {
+                rows,
+                membership,
+                writer,
+                writer_role_start,
+                now_ms,
+                site: None,
+            }),
         }
     }
 
@@ -263,6 +271,29 @@ impl Application for Ledger {
             ..RULES_VERSION_6 => Ok(Vec::new()),
             _ => crate::escrow::plan_request(rows, membership, writer, site, refused_operation)
                 .map(Vec::from_iter),
+        }
+    }
+
+    fn plan_incremental_writes(
+        &self,
+        input: &PlanInput<'_>,
+        shortages: &[Shortage],
+        cache: &mut PlanCache,
+    ) -> Result<Vec<Vec<u8>>, ViewError> {
+        match input.writer.rules_version {
+            ..RULES_VERSION_6 => Ok(Vec::new()),
+            _ => crate::escrow::plan_changed_sites(input, shortages, cache),
+        }
+    }
+
+    fn list_shortages(
+        &self,
+        input: &PlanInput<'_>,
+        operations: &[Vec<u8>],
+    ) -> Result<Vec<Shortage>, ViewError> {
+        match input.writer.rules_version {
+            ..RULES_VERSION_6 => Ok(Vec::new()),
+            _ => crate::escrow::list_shortages(input, operations),
         }
     }
 
@@ -285,7 +316,8 @@ impl Application for Ledger {
             _ if has_earlier_rules(rows) => {
                 Ok(crate::prepare::find_earlier_refusal(bytes, restrictions).is_some())
             }
-            true => crate::prepare::takes_protected_stock(bytes, rows, restrictions),
+            true => Ok(crate::prepare::is_limited_expiry_date(bytes, writer, rows)?
+                || crate::prepare::takes_protected_stock(bytes, rows, restrictions)?),
             false => crate::prepare::names_foreign_protected_stock(bytes, writer, rows),
         }
     }
@@ -375,7 +407,7 @@ impl Application for Ledger {
         }
         let mut is_guaranteed = true;
         Ok(visit_operations(bytes, |operation| {
-            is_guaranteed &= operation.observed.is_guaranteed
+            is_guaranteed &= operation.observed.is_guaranteed && !operation.is_owner_issue()
         })
         .is_ok()
             && is_guaranteed)

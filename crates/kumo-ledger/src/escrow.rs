@@ -4,27 +4,40 @@
 //! that does so may stay unsent for days, so a member that regains the role returns its shares and renews its escrows.
 //! So does one that has lost data. Either may have spent goods in writes that nobody has, so their rows need a recount.
 
+mod demands;
 mod division;
+mod holders;
+mod policies;
+mod protected_sites;
 mod protection;
 mod requests;
+mod transfers;
 
-use std::cell::OnceCell;
+use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
+use std::hash::{Hash, Hasher};
 use std::ops::ControlFlow;
+use std::rc::Rc;
 
-use kumo_chain::{Membership, Periods, Role};
+use kumo_chain::{Membership, Periods};
 use kumo_log::field::{write_bytes, write_integer};
-use kumo_view::{Restriction, Rows, ViewError, Writer};
+use kumo_view::{PlanCache, PlanInput, Restriction, Rows, Shortage, ViewError, Writer};
 
 use self::division::{Division, OwnerPart};
+use self::holders::WriterIndex;
+use self::policies::Policies;
+use self::protected_sites::EarlyRows;
+pub(crate) use self::protected_sites::observe_sites;
+use self::protection::MemberHistories;
 pub(crate) use self::protection::{
-    ACKNOWLEDGEMENT_NOTE, Obstacle, REMOVAL_NOTE, ReplacedLimits, find_obstacle, observe_sites,
+    ACKNOWLEDGEMENT_NOTE, Obstacle, REMOVAL_NOTE, ReplacedLimits, find_obstacle,
 };
-pub(crate) use self::requests::{REQUEST_NOTE, plan_request};
+pub(crate) use self::requests::REQUEST_NOTE;
+pub(crate) use self::transfers::LOSS_NOTE;
 use crate::operation::SiteList;
 use crate::rows::{
-    EscrowRow, ItemRow, LotRow, ProtectionRow, Reservation, SHARE_PREFIX, SiteLimits, SiteRow,
-    StockKey, StockRow, Table, compute_key_id, decode_key, decode_record, format_share_name,
+    LotRow, Reservation, SHARE_PREFIX, StockKey, StockRow, Table, decode_key, decode_record,
+    format_share_name,
 };
 use crate::{SECONDS_PER_DAY, tag};
 
@@ -32,62 +45,118 @@ use crate::{SECONDS_PER_DAY, tag};
 const MAX_UNLIMITED_HOLDER_COUNT: usize = 64;
 /// The `note` of a planned release. Its rejection is no conflict, and it may state the quantity to return.
 pub(crate) const RELEASE_NOTE: &[u8] = b"automatic release of an unusable share";
-/// The `note` of the adjustments by 0 that precede the transfer of an escrow whose owner may have unknown writes.
-const RECOUNT_NOTE: &[u8] = b"automatic recount request: the escrow owner was removed or restored";
-/// The `note` of an `escrow.transfer` that transfers nothing, and has the checkpoint count of a member's loss as `previous_grant`.
-pub(crate) const LOSS_NOTE: &[u8] =
-    b"automatic notice: a member was removed or restored, so earlier deliveries need a recount";
 /// The `note` of an adjustment by 0 for a named reservation that its writer may have spent in lost writes.
 pub(crate) const HOLDER_LOSS_NOTE: &[u8] =
     b"automatic recount request: the holder of a reservation was restored or reinstated";
 /// The next call plans the transfers, reservations and releases beyond this number.
 const MAX_OPERATION_COUNT: usize = 1000;
 
-/// Returns the transfers, reservations and releases that the node of `writer` should save at `now_ms`.
-/// `role_start` is its [`writer_role_start`](kumo_view::WriterView::writer_role_start).
-pub(crate) fn plan_shares(
+/// An incremental plan ends with the site that exceeds this number of operations. Its cache lacks the remaining sites.
+const MAX_INCREMENTAL_OPERATION_COUNT: usize = 5000;
+
+/// Calls `plan` with a planner for `input`.
+fn run_planner<T>(
+    input: &PlanInput<'_>,
+    plan: impl FnOnce(&Planner<'_>) -> Result<T, ViewError>,
+) -> Result<T, ViewError> {
+    let policies = Policies::load(input.rows, input.membership)?;
+    plan(&Planner {
+        role_start: input.writer_role_start,
+        day: u64::try_from(input.now_ms / 1000).unwrap_or(0) / SECONDS_PER_DAY,
+        ..Planner::new(input.rows, input.membership, &policies, input.writer)
+    })
+}
+
+/// Returns the transfers, reservations and releases that the node should save.
+pub(crate) fn plan_shares(input: &PlanInput<'_>) -> Result<Vec<Vec<u8>>, ViewError> {
+    run_planner(input, |planner| {
+        let mut operations = planner.plan_transfers(input.writer.is_admin)?;
+        if !operations.is_empty() {
+            return Ok(operations);
+        }
+        operations = planner.plan_acknowledgements()?;
+        operations.extend(planner.plan_reservation_recounts()?);
+        operations.extend(planner.plan_releases(input.writer.is_admin)?);
+        for site in planner.list_owned_sites()? {
+            if operations.len() < MAX_OPERATION_COUNT {
+                operations.extend(planner.plan_refills(&site)?);
+            }
+        }
+        operations.truncate(MAX_OPERATION_COUNT);
+        Ok(operations)
+    })
+}
+
+/// See [`Application::plan_requests`](kumo_view::Application::plan_requests).
+pub(crate) fn plan_request(
     rows: &dyn Rows,
     membership: &Membership,
     writer: &Writer,
-    role_start: u64,
-    now_ms: i64,
-) -> Result<Vec<Vec<u8>>, ViewError> {
+    site: Option<&str>,
+    refused_entry: &[u8],
+) -> Result<Option<Vec<u8>>, ViewError> {
     let policies = Policies::load(rows, membership)?;
-    let day = u64::try_from(now_ms / 1000).unwrap_or(0) / SECONDS_PER_DAY;
-    let planner = Planner {
-        role_start,
-        day,
-        ..Planner::new(rows, membership, &policies, writer)
-    };
-    let mut operations = planner.plan_transfers(writer.is_admin)?;
-    if !operations.is_empty() {
-        return Ok(operations);
-    }
-    operations = planner.plan_acknowledgements()?;
-    operations.extend(planner.plan_reservation_recounts()?);
-    operations.extend(planner.plan_releases(writer.is_admin)?);
-    let mut sites = if policies.default_owner == writer.name {
-        list_stock_sites(rows)?
-    } else {
-        BTreeSet::new()
-    };
-    for (site, owner) in &policies.owners {
-        match *owner == writer.name {
-            true => sites.insert(site.clone()),
-            false => sites.remove(site),
-        };
-    }
-    for site in sites
-        .iter()
-        .filter(|site| policies.is_site_allowed(&writer.name, site))
-    {
-        operations.extend(planner.plan_refills(site)?);
-    }
-    operations.truncate(MAX_OPERATION_COUNT);
-    Ok(operations)
+    Planner::new(rows, membership, &policies, writer).plan_request(site, refused_entry, None)
 }
 
-/// Returns each item that is or was protected, with its [`ProtectionRow::version`].
+/// Like [`plan_shares`], for the sites that have changed and that the node owns, works at or sees a demand of. It reads
+/// no reservation of another site.
+pub(crate) fn plan_changed_sites(
+    input: &PlanInput<'_>,
+    shortages: &[Shortage],
+    cache: &mut PlanCache,
+) -> Result<Vec<Vec<u8>>, ViewError> {
+    run_planner(input, |planner| {
+        let request = planner.plan_request(input.site, &[], Some(shortages))?;
+        let (mut operations, policies) = (Vec::from_iter(request), planner.policies);
+        let transfers = planner.plan_transfers(input.writer.is_admin)?;
+        if !transfers.is_empty() {
+            operations.extend(transfers);
+            return Ok(operations);
+        }
+        operations.extend(planner.plan_acknowledgements()?);
+        let owned_sites = planner.list_owned_sites()?;
+        let limit = (policies.member_sites.get(planner.writer)).map(|sites| SiteList(sites));
+        let sites = (owned_sites.iter().chain(policies.demands.keys()))
+            .map(Vec::as_slice)
+            .chain(limit.unwrap_or_default().iter())
+            .chain(policies.find_own_site(planner.writer));
+        for site in BTreeSet::from_iter(sites) {
+            let is_owner = owned_sites.contains(site);
+            if operations.len() > MAX_INCREMENTAL_OPERATION_COUNT {
+                break;
+            } else if !planner.can_draw(planner.writer, site)
+                || is_owner && !planner.has_confirmed_escrow(site)?
+            {
+                continue;
+            }
+            let hash = planner.hash_site(site)?;
+            if cache.get(site) == Some(&hash) {
+                continue;
+            }
+            let old_length = operations.len();
+            operations.extend(planner.plan_site_releases(site)?);
+            if is_owner {
+                operations.extend(planner.plan_refills(site)?);
+            }
+            // The hash omits the acknowledgements that a site waits for.
+            if operations.len() == old_length && !planner.has_obstacle.take() {
+                cache.insert(site.to_vec(), hash);
+            }
+        }
+        Ok(operations)
+    })
+}
+
+/// See [`Application::list_shortages`](kumo_view::Application::list_shortages).
+pub(crate) fn list_shortages(
+    input: &PlanInput<'_>,
+    entries: &[Vec<u8>],
+) -> Result<Vec<Shortage>, ViewError> {
+    run_planner(input, |planner| planner.list_shortages(entries, input.site))
+}
+
+/// Returns each item that is or was protected, with its [version](crate::rows::ProtectionRow::version).
 pub(crate) fn list_restrictions(rows: &dyn Rows) -> Result<Vec<Restriction>, ViewError> {
     let policies = Policies::load(rows, &Membership::default())?;
     let items = (policies.protected_items.iter()).chain(policies.protections.keys());
@@ -101,7 +170,7 @@ pub(crate) fn list_restrictions(rows: &dyn Rows) -> Result<Vec<Restriction>, Vie
 }
 
 /// Returns the sites that have stock rows. It reads one row of each.
-fn list_stock_sites(rows: &dyn Rows) -> Result<BTreeSet<Vec<u8>>, ViewError> {
+pub(crate) fn list_stock_sites(rows: &dyn Rows) -> Result<BTreeSet<Vec<u8>>, ViewError> {
     let (mut sites, mut start) = (BTreeSet::new(), vec![Table::Stock as u8]);
     loop {
         let mut names = None;
@@ -118,113 +187,17 @@ fn list_stock_sites(rows: &dyn Rows) -> Result<BTreeSet<Vec<u8>>, ViewError> {
     }
 }
 
-/// Empty unless an item has been protected.
-#[derive(Default)]
-struct Policies {
-    protected_items: BTreeSet<Vec<u8>>,
-    /// The owner of each site without an entry in `owners`.
-    default_owner: String,
-    /// The owner of each site that has an [`EscrowRow`].
-    owners: BTreeMap<Vec<u8>, String>,
-    /// The [`EscrowRow::granted_at`] of each row, the default one included.
-    grants: BTreeMap<Vec<u8>, u64>,
-    /// The [`SiteRow::escrow_owner`] of each site that has one.
-    designated_owners: BTreeMap<Vec<u8>, String>,
-    /// The [`SiteList`] of each current member that has one.
-    member_sites: BTreeMap<String, Vec<u8>>,
-    /// The [`SiteList`] of each current member that has requested shares.
-    requested_sites: BTreeMap<String, Vec<u8>>,
-    /// The row of each item whose protection has started or ended under version 6.
-    protections: BTreeMap<Vec<u8>, ProtectionRow>,
-    /// The earlier site limits of each name whose limit has changed after a protection of existing stock.
-    replaced_limits: BTreeMap<String, ReplacedLimits>,
-}
-
-impl Policies {
-    fn load(rows: &dyn Rows, membership: &Membership) -> Result<Self, ViewError> {
-        let mut policies = Self::default();
-        if EscrowRow::find_value(rows, EscrowRow::DEFAULT_SITE)?.is_none() {
-            return Ok(policies);
-        }
-        for table in [
-            Table::Escrow,
-            Table::Item,
-            Table::Site,
-            Table::Protection,
-            Table::ShareRequest,
-            Table::MemberSites,
-        ] {
-            scan_prefix(rows, &[table as u8], |key, value| {
-                let [name] = decode_key(key)?;
-                match table {
-                    Table::Escrow => {
-                        let EscrowRow {
-                            owner, granted_at, ..
-                        } = decode_record(value)?;
-                        policies.grants.insert(name.clone().into(), granted_at);
-                        let owner = String::from_utf8_lossy(owner).into();
-                        match name.as_bytes() {
-                            EscrowRow::DEFAULT_SITE => policies.default_owner = owner,
-                            site => drop(policies.owners.insert(site.into(), owner)),
-                        }
-                    }
-                    Table::Item => {
-                        let is_protected = decode_record::<ItemRow<'_>>(value)?.is_protected;
-                        policies
-                            .protected_items
-                            .extend(is_protected.then(|| name.into()));
-                    }
-                    Table::Site => {
-                        let owner = decode_record::<SiteRow<'_>>(value)?.escrow_owner;
-                        policies.designated_owners.extend(
-                            owner.map(|owner| (name.into(), String::from_utf8_lossy(owner).into())),
-                        );
-                    }
-                    Table::Protection => {
-                        policies
-                            .protections
-                            .insert(name.into(), decode_record(value)?);
-                    }
-                    Table::ShareRequest => {
-                        let (key_id, sites): (u64, &[u8]) = decode_record(value)?;
-                        if (membership.find_member(&name))
-                            .is_some_and(|member| compute_key_id(&member.key) == key_id)
-                        {
-                            policies.requested_sites.insert(name, sites.to_vec());
-                        }
-                    }
-                    _ => {
-                        let sites = membership.find_member(&name).and_then(|member| {
-                            SiteLimits(Some(value))
-                                .find_limit(compute_key_id(&member.key))
-                                .sites
-                        });
-                        (policies.member_sites).extend(sites.map(|sites| (name, sites.0.to_vec())));
-                    }
-                }
-                Ok(())
-            })?;
-        }
-        let prefix = Table::Acknowledgement.encode_key(&[b"", b""]);
-        scan_prefix(rows, &prefix, |key, value| {
-            if key != prefix {
-                let [_, name] = decode_key(key)?;
-                policies.replaced_limits.insert(name, decode_record(value)?);
-            }
-            Ok(())
-        })?;
-        Ok(policies)
-    }
-
-    fn get_owner(&self, site: &[u8]) -> &str {
-        self.owners.get(site).unwrap_or(&self.default_owner)
-    }
-
-    fn is_site_allowed(&self, member: &str, site: &[u8]) -> bool {
-        self.member_sites
-            .get(member)
-            .is_none_or(|sites| SiteList(sites).contains(site))
-    }
+fn has_stock_rows(rows: &dyn Rows, site: &[u8]) -> Result<bool, ViewError> {
+    let (start, mut has_row) = (Table::Stock.encode_key(&[site, b""]), false);
+    rows.scan(
+        &start,
+        Some(&[&start[..], &[0xff]].concat()),
+        &mut |_, _| {
+            has_row = true;
+            ControlFlow::Break(())
+        },
+    )?;
+    Ok(has_row)
 }
 
 struct Planner<'a> {
@@ -235,6 +208,13 @@ struct Planner<'a> {
     periods: &'a Periods,
     /// The result of [`Self::list_conflicted_rows`].
     conflicted_rows: OnceCell<BTreeSet<[Vec<u8>; 3]>>,
+    writer_index: OnceCell<WriterIndex<'a>>,
+    /// By item.
+    member_histories: RefCell<BTreeMap<Vec<u8>, Rc<MemberHistories<'a>>>>,
+    /// By the [checkpoint count](crate::rows::ProtectionRow::checkpoint_count) of a protection.
+    early_rows: RefCell<BTreeMap<u64, EarlyRows>>,
+    /// Set when [`Self::plan_refills`] skips an item for an [`Obstacle`].
+    has_obstacle: Cell<bool>,
     /// The grants to `writer` before this checkpoint count are obsolete.
     role_start: u64,
     day: u64,
@@ -255,160 +235,51 @@ impl<'a> Planner<'a> {
             writer: &writer.name,
             periods: &writer.periods,
             conflicted_rows: OnceCell::new(),
+            writer_index: OnceCell::new(),
+            member_histories: RefCell::default(),
+            early_rows: RefCell::default(),
+            has_obstacle: Cell::new(false),
             role_start: 0,
             day: 0,
             has_rules_6: writer.rules_version >= crate::RULES_VERSION_6,
         }
     }
 
-    /// The owner's node passes each site to its designated owner, or else renews a row that precedes its writer role.
-    /// From version 6 on, only a member that may use a site gets or keeps it.
-    /// If `is_admin`, this node passes the site of an owner that cannot write, and takes it if no successor can write.
-    fn plan_transfers(&self, is_admin: bool) -> Result<Vec<Vec<u8>>, ViewError> {
-        let Some(default_grant) = self.policies.grants.get(EscrowRow::DEFAULT_SITE) else {
-            return Ok(Vec::new());
-        };
-        let (mut transfers, mut recount_sites) = (Vec::new(), BTreeSet::new());
+    /// Returns the sites that this node owns and may use.
+    fn list_owned_sites(&self) -> Result<BTreeSet<Vec<u8>>, ViewError> {
         let policies = self.policies;
-        let mut sites = BTreeSet::from_iter(
-            (policies
-                .designated_owners
-                .keys()
-                .chain(policies.owners.keys()))
-            .cloned(),
-        );
-        if policies.default_owner == self.writer && policies.member_sites.contains_key(self.writer)
-        {
-            sites.extend(list_stock_sites(self.rows)?);
-        }
-        for site in (sites.iter().map(Vec::as_slice)).chain([EscrowRow::DEFAULT_SITE]) {
-            let successor = match site {
-                EscrowRow::DEFAULT_SITE => Some(self.writer),
-                _ => policies.designated_owners.get(site).map(String::as_str),
-            };
-            let (owner, grant) = (
-                self.policies.get_owner(site),
-                self.policies.grants.get(site),
-            );
-            let granted_at = *grant.unwrap_or(default_grant);
-            let is_takeover = is_admin && !self.membership.can_write(owner);
-            let is_obsolete = owner == self.writer && granted_at < self.role_start;
-            let next_owner = if let Some(successor) = successor
-                && owner != successor
-                && (owner == self.writer || is_takeover)
-                && self.can_own(successor, site)
-            {
-                successor
-            } else if owner == self.writer
-                && !self.can_own(owner, site)
-                && let Some(substitute) = self.find_substitute_owner(site)
-            {
-                substitute
-            } else if grant.is_some() && (is_obsolete || is_takeover && self.was_member(owner)) {
-                self.writer
-            } else {
-                continue;
-            };
-            if self.has_rules_6 && (is_obsolete || is_takeover && self.was_member(owner)) {
-                if let Some(notice) = self.plan_loss_notice(site, owner, owner)? {
-                    transfers.extend(notice);
-                    continue;
-                }
-                match site {
-                    EscrowRow::DEFAULT_SITE => recount_sites.extend(
-                        (list_stock_sites(self.rows)?.into_iter())
-                            .filter(|site| !self.policies.owners.contains_key(site)),
-                    ),
-                    _ => drop(recount_sites.insert(site.to_vec())),
-                }
-            }
-            transfers.push(encode_transfer(site, [owner, next_owner], granted_at));
-            if transfers.len() >= MAX_OPERATION_COUNT {
-                break;
-            }
-        }
-        // No node may have a transfer without the flags of its rows.
-        let mut operations = Vec::new();
-        for site in &recount_sites {
-            // An item that was protected may be protected again.
-            let items = BTreeSet::from_iter(
-                policies
-                    .protected_items
-                    .iter()
-                    .chain(policies.protections.keys()),
-            );
-            self.visit_unreserved_rows(site, items, |stock, _| {
-                operations.push(encode_recount_request(stock, RECOUNT_NOTE));
+        let mut sites = match policies.default_owner == self.writer {
+            true => list_stock_sites(self.rows)?,
+            false => BTreeSet::new(),
+        };
+        sites.extend(policies.owners.keys().cloned());
+        sites.retain(|site| {
+            policies.get_owner(site) == self.writer && policies.is_site_allowed(self.writer, site)
+        });
+        Ok(sites)
+    }
+
+    /// Hashes the protected rows of `site`, its demands, its owner and its holders.
+    fn hash_site(&self, site: &[u8]) -> Result<u64, ViewError> {
+        let (mut hasher, policies) = (xxhash_rust::xxh3::Xxh3Default::new(), self.policies);
+        (
+            policies.get_owner(site),
+            policies.demands.get(site),
+            self.list_holders(site),
+        )
+            .hash(&mut hasher);
+        for item in &policies.protected_items {
+            let prefix = Table::Stock.encode_key(&[site, item, b""]);
+            scan_prefix(self.rows, &prefix, |key, value| {
+                (key, value).hash(&mut hasher);
                 Ok(())
             })?;
         }
-        operations.extend(transfers);
-        Ok(operations)
+        Ok(hasher.finish())
     }
 
-    /// An admin on release 0.3.0 would pass a site back to a designated owner that may not use it.
-    fn can_own(&self, member: &str, site: &[u8]) -> bool {
-        match self.has_rules_6 && site != EscrowRow::DEFAULT_SITE {
-            true => self.can_draw(member, site),
-            false => self.membership.can_write(member),
-        }
-    }
-
-    /// Returns the default owner, an admin, a limited member or any writer: the first of these that may use `site`.
-    fn find_substitute_owner(&self, site: &[u8]) -> Option<&str> {
-        let members =
-            (self.membership.members()).filter(|member| self.can_draw(&member.name, site));
-        let member = members.min_by_key(|member| {
-            (
-                member.name != self.policies.default_owner,
-                !member.roles.contains(Role::Admin),
-                !self.policies.member_sites.contains_key(&member.name),
-                !member.roles.contains(Role::Confirmer),
-            )
-        });
-        member.map(|member| member.name.as_str())
-    }
-
-    /// Returns `None` once a notice of the loss of `member` at `site` is confirmed, and else that notice, if it is missing.
-    /// The rules flag the entries that follow the notice, so the recount requests must have seen all that precede it.
-    /// `sender` is this node's member, or the site's owner.
-    fn plan_loss_notice(
-        &self,
-        site: &[u8],
-        member: &str,
-        sender: &str,
-    ) -> Result<Option<Vec<Vec<u8>>>, ViewError> {
-        let key = Table::OwnerLoss.encode_key(&[site]);
-        if self.covers_loss(self.rows.get_confirmed(&key)?, member)? {
-            return Ok(None);
-        }
-        if self.covers_loss(self.rows.get(&key)?, member)? {
-            return Ok(Some(Vec::new()));
-        }
-        let count = match member == self.writer {
-            true => self.role_start,
-            false => crate::MAX_QUANTITY,
-        };
-        let mut notice = encode_transfer(site, [sender; 2], count);
-        write_bytes(&mut notice, tag::NOTE, LOSS_NOTE);
-        Ok(Some(vec![notice]))
-    }
-
-    /// Whether `value`, of [`Table::OwnerLoss`], follows the loss of this node's data or of the role of another `owner`.
-    fn covers_loss(&self, value: Option<Vec<u8>>, owner: &str) -> Result<bool, ViewError> {
-        let count = value.as_deref().map_or(Ok(0), decode_record)?;
-        Ok(match owner == self.writer {
-            true => count >= self.role_start,
-            false => (self.membership.iter_names_changed_after(count)).all(|name| name != owner),
-        })
-    }
-
-    fn was_member(&self, name: &str) -> bool {
-        self.membership.count_keys_named(name) > 0
-    }
-
-    /// Calls `visit` with each row of `items` at `site` that has unreserved stock, until it fails.
-    fn visit_unreserved_rows<'b>(
+    /// Calls `visit` with each row of `items` at `site`, until it fails.
+    fn visit_rows<'b>(
         &self,
         site: &[u8],
         items: impl IntoIterator<Item = &'b Vec<u8>>,
@@ -419,11 +290,21 @@ impl<'a> Planner<'a> {
             scan_prefix(self.rows, &prefix, |key, value| {
                 let ([_, _, lot], row) = (decode_key(key)?, StockRow::decode(value)?);
                 let lot = lot.as_bytes();
-                match row.unreserved_quantity() {
-                    0 => Ok(()),
-                    _ => visit(StockKey { site, item, lot }, &row),
-                }
+                visit(StockKey { site, item, lot }, &row)
             })
+        })
+    }
+
+    /// Like [`Self::visit_rows`], for those that have unreserved stock.
+    fn visit_unreserved_rows<'b>(
+        &self,
+        site: &[u8],
+        items: impl IntoIterator<Item = &'b Vec<u8>>,
+        mut visit: impl FnMut(StockKey<'_>, &StockRow) -> Result<(), ViewError>,
+    ) -> Result<(), ViewError> {
+        self.visit_rows(site, items, |stock, row| match row.unreserved_quantity() {
+            0 => Ok(()),
+            _ => visit(stock, row),
         })
     }
 
@@ -436,39 +317,45 @@ impl<'a> Planner<'a> {
             &Table::Reservation.encode_key(&[SHARE_PREFIX.as_bytes()]),
             |key, value| {
                 let share @ Reservation { holder, stock, .. } = Reservation::decode(value)?;
-                let is_protected = self.policies.protected_items.contains(stock.item);
-                let is_owner = is_protected && self.policies.get_owner(stock.site) == self.writer;
-                let quantity = if holder != self.writer.as_bytes() {
-                    let is_abandoned = (is_owner || is_admin)
-                        && !self.membership.can_write(&String::from_utf8_lossy(holder));
-                    share.quantity * u64::from(is_abandoned)
-                } else if !is_protected
-                    || is_owner
-                    || share.granted_at < self.role_start
-                    || !self.can_draw(self.writer, stock.site)
-                    || self.read_lot(stock)?.hold_count > 0
-                {
-                    share.quantity
-                } else {
+                let quantity = if holder == self.writer.as_bytes() {
                     let holders = (site_holders.entry(stock.site.to_vec()))
                         .or_insert_with(|| self.list_holders(stock.site));
-                    self.compute_excess(&share, holders)?
+                    self.compute_returned_quantity(&share, holders)?
+                } else {
+                    let is_abandoned = (is_admin || self.is_owner(stock))
+                        && !self.membership.can_write(&String::from_utf8_lossy(holder));
+                    share.quantity * u64::from(is_abandoned)
                 };
-                if quantity > 0
-                    && let [name] = decode_key(key)?
-                    && name == format_share_name(holder, stock)
-                {
-                    let mut bytes = encode_operation(tag::STOCK_RELEASE, &name);
-                    if quantity < share.quantity {
-                        write_integer(&mut bytes, tag::COUNTER, quantity);
-                    }
-                    write_bytes(&mut bytes, tag::NOTE, RELEASE_NOTE);
-                    operations.push(bytes);
+                if quantity > 0 && decode_key(key)? == [format_share_name(holder, stock)] {
+                    operations.push(encode_release(&share, quantity));
                 }
                 Ok(())
             },
         )?;
         Ok(operations)
+    }
+
+    /// Returns what this node may not keep of its shares of the protected rows of `site`.
+    fn plan_site_releases(&self, site: &[u8]) -> Result<Vec<Vec<u8>>, ViewError> {
+        let (mut operations, holders) = (Vec::new(), self.list_holders(site));
+        self.visit_rows(site, &self.policies.protected_items, |stock, row| {
+            if row.reserved > 0
+                && let Some(value) = self.read_share_value(self.writer, stock)?
+                && let share = Reservation::decode(&value)?
+                && (share.holder, share.stock) == (self.writer.as_bytes(), stock)
+                && let quantity @ 1.. = self.compute_returned_quantity(&share, &holders)?
+            {
+                operations.push(encode_release(&share, quantity));
+            }
+            Ok(())
+        })?;
+        Ok(operations)
+    }
+
+    /// Whether the item of `stock` is protected, and this node owns its site.
+    fn is_owner(&self, stock: StockKey<'_>) -> bool {
+        self.policies.protected_items.contains(stock.item)
+            && self.policies.get_owner(stock.site) == self.writer
     }
 
     /// Flags, once for each loss, the rows of this node's obsolete named reservations. Only a user releases those.
@@ -495,20 +382,36 @@ impl<'a> Planner<'a> {
         Ok(Vec::from_iter(operations))
     }
 
-    /// Returns what this node must return of its `share`, so that its row can be divided among `holders`.
-    fn compute_excess(&self, share: &Reservation<'_>, holders: &[&str]) -> Result<u64, ViewError> {
-        if !holders.contains(&self.writer) {
+    /// Returns what this node must return of its `share`, for a demand or so that its row can be divided among `holders`.
+    fn compute_returned_quantity(
+        &self,
+        share: &Reservation<'_>,
+        holders: &[&str],
+    ) -> Result<u64, ViewError> {
+        let stock = share.stock;
+        if !self.policies.protected_items.contains(stock.item)
+            || self.is_owner(stock) && !holders.contains(&self.writer)
+            || share.granted_at < self.role_start
+            || !self.can_draw(self.writer, stock.site)
+            || self.read_lot(stock)?.hold_count > 0
+        {
+            return Ok(share.quantity);
+        }
+        let row = self.read_stock(stock)?;
+        if let Some(demand) = self
+            .find_demand(stock, &row)
+            .filter(|_| !row.needs_recount())
+        {
+            return Ok(self
+                .compute_demanded_quantity(demand, &row)?
+                .min(share.quantity));
+        } else if !holders.contains(&self.writer) {
             // An owner on release 0.3.0 selects other holders, and would grant it again.
             return Ok(share.quantity * u64::from(self.has_rules_6));
-        }
-        let value = self
-            .rows
-            .get(&Table::Stock.encode_key(&share.stock.names()))?;
-        let row = value.as_deref().map(StockRow::decode).transpose()?;
-        let Some(row) = row.filter(|row| !row.needs_recount()) else {
+        } else if row.needs_recount() {
             return Ok(0);
-        };
-        let division = self.divide_row(share.stock, &row, holders)?;
+        }
+        let division = self.divide_row(stock, &row, holders)?;
         Ok(match division.compute_excess(share.quantity) {
             0 => 0,
             excess if self.has_rules_6 => excess,
@@ -517,29 +420,70 @@ impl<'a> Planner<'a> {
         })
     }
 
-    /// Refills each share at `site` that has less than half of an equal part of its row.
+    /// Serves the demands of `site`, and refills each other share there that has less than half of an equal part of its row.
     fn plan_refills(&self, site: &[u8]) -> Result<Vec<Vec<u8>>, ViewError> {
         let (holders, mut operations) = (self.list_holders(site), Vec::new());
-        let mut items = Vec::new();
         for item in &self.policies.protected_items {
-            match self.find_obstacle(site, item)? {
-                None => items.push(item),
-                Some(obstacle) => operations.extend(self.plan_recounts(site, item, obstacle)?),
+            let mut rows = Vec::new();
+            self.visit_rows(site, [item], |stock, row| {
+                rows.push((stock.lot.to_vec(), *row));
+                Ok(())
+            })?;
+            if rows.is_empty() {
+                continue;
+            } else if let Some(obstacle) = self.find_obstacle(site, item)? {
+                self.has_obstacle.set(true);
+                // Several items may wait for the same notice.
+                let recounts = self.plan_recounts(site, item, obstacle)?;
+                let is_repeated = recounts.len() == 1 && operations.contains(&recounts[0]);
+                operations.extend(recounts.into_iter().filter(|_| !is_repeated));
+                continue;
             }
-        }
-        // Several items may wait for the same notice.
-        operations.dedup();
-        self.visit_unreserved_rows(site, items, |stock, row| {
-            if !row.needs_recount() && self.is_usable(stock)? {
-                let refills = self.divide_row(stock, row, &holders)?.list_refills();
-                for (holder, quantity) in holders.iter().zip(refills) {
-                    operations
-                        .extend((quantity > 0).then(|| encode_refill(holder, stock, quantity)));
+            let mut stamp = (self.find_pending_protection(site, item)?).map(|row| row.stamp);
+            for (lot, row) in &rows {
+                let stock = StockKey { site, item, lot };
+                if row.unreserved_quantity() == 0 || !self.is_divisible(stock, row)? {
+                    continue;
+                }
+                let mut refills = self.list_refills(stock, row, &holders)?;
+                // Only a grant ends a protection's wait, whose check is slow. The next plan returns this one.
+                if stamp.is_some()
+                    && refills.is_empty()
+                    && self.policies.find_own_site(self.writer) == Some(site)
+                {
+                    refills.push((self.writer, 1));
+                }
+                for (holder, quantity) in refills {
+                    operations.push(encode_refill(holder, stock, quantity, stamp.take()));
                 }
             }
-            Ok(())
-        })?;
+        }
         Ok(operations)
+    }
+
+    /// Returns each member whose share of `row` the owner increases, and by how much.
+    fn list_refills(
+        &self,
+        stock: StockKey<'_>,
+        row: &StockRow,
+        holders: &[&'a str],
+    ) -> Result<Vec<(&'a str, u64)>, ViewError> {
+        let mut refills = match self.find_demand(stock, row) {
+            Some((member, _)) if member == self.writer => Vec::new(),
+            Some((member, demand)) => {
+                vec![(
+                    member,
+                    self.compute_lack(member, demand)?
+                        .min(row.unreserved_quantity()),
+                )]
+            }
+            None => {
+                let quantities = self.divide_row(stock, row, holders)?.list_refills();
+                Vec::from_iter(holders.iter().copied().zip(quantities))
+            }
+        };
+        refills.retain(|&(_, quantity)| quantity > 0);
+        Ok(refills)
     }
 
     fn divide_row(
@@ -552,6 +496,7 @@ impl<'a> Planner<'a> {
         let has_limited_holder =
             (holders.iter()).any(|holder| self.policies.member_sites.contains_key(*holder));
         let owner_part = match self.is_owner_at_site(stock.site) {
+            _ if holders.contains(&self.policies.get_owner(stock.site)) => OwnerPart::Never,
             true => OwnerPart::Always,
             // A default owner does not work at a site that has its own members.
             false if has_limited_holder => OwnerPart::Never,
@@ -562,49 +507,6 @@ impl<'a> Planner<'a> {
             shares.collect::<Result<_, _>>()?,
             owner_part,
         ))
-    }
-
-    /// Returns the members that get shares at `site`.
-    fn list_holders(&self, site: &[u8]) -> Vec<&str> {
-        let (mut holders, needs_request) = self.list_candidates(site);
-        if needs_request {
-            let requests = &self.policies.requested_sites;
-            holders.retain(|holder| {
-                (requests.get(*holder)).is_some_and(|sites| SiteList(sites).contains(site))
-            });
-        }
-        holders
-    }
-
-    /// Returns the first of these groups that has a writer, without the escrow owner: the devices that are limited to
-    /// `site`, such hubs, the unlimited devices, and the other hubs. Also returns whether they must request their shares.
-    fn list_candidates(&self, site: &[u8]) -> (Vec<&str>, bool) {
-        let (owner, mut groups) = (self.policies.get_owner(site), <[Vec<&str>; 4]>::default());
-        for member in (self.membership.members()).filter(|member| self.can_draw(&member.name, site))
-        {
-            let (name, is_hub) = (member.name.as_str(), member.roles.contains(Role::Confirmer));
-            let is_limited = self.policies.member_sites.contains_key(name);
-            if name != owner || !is_hub && (is_limited || self.is_owner_at_site(site)) {
-                groups[2 * usize::from(!is_limited) + usize::from(is_hub)].push(name);
-            }
-        }
-        let index = groups.iter().position(|group| !group.is_empty());
-        let mut holders = index.map_or(Vec::new(), |index| std::mem::take(&mut groups[index]));
-        holders.retain(|holder| *holder != owner);
-        let needs_request = index == Some(2) && holders.len() > MAX_UNLIMITED_HOLDER_COUNT;
-        (holders, needs_request)
-    }
-
-    /// Whether the owner of `site` works there. An admin may own it merely by default, or after a takeover.
-    fn is_owner_at_site(&self, site: &[u8]) -> bool {
-        let owner = self.policies.get_owner(site);
-        let has_role = |role| {
-            (self.membership.find_member(owner)).is_some_and(|member| member.roles.contains(role))
-        };
-        let is_designated =
-            (self.policies.designated_owners.get(site)).is_some_and(|name| name == owner);
-        (self.policies.owners.contains_key(site) && (is_designated || !has_role(Role::Admin)))
-            || (self.policies.member_sites.contains_key(owner) && !has_role(Role::Confirmer))
     }
 
     fn can_draw(&self, member: &str, site: &[u8]) -> bool {
@@ -618,38 +520,35 @@ impl<'a> Planner<'a> {
         Ok((value.as_deref().map(decode_record).transpose()?).unwrap_or_default())
     }
 
-    /// Whether the lot of `stock` is neither held nor expired. Only the owner asks, since clocks may disagree.
-    fn is_usable(&self, stock: StockKey<'_>) -> Result<bool, ViewError> {
+    fn read_stock(&self, stock: StockKey<'_>) -> Result<StockRow, ViewError> {
+        let value = self.rows.get(&Table::Stock.encode_key(&stock.names()))?;
+        Ok((value.as_deref().map(StockRow::decode).transpose()?).unwrap_or_default())
+    }
+
+    /// Whether `row` has no flag, and its lot is neither held nor expired. No holder returns a share for that, since clocks
+    /// may disagree.
+    fn is_divisible(&self, stock: StockKey<'_>, row: &StockRow) -> Result<bool, ViewError> {
         let lot = self.read_lot(stock)?;
-        Ok(lot.hold_count == 0
-            && lot
-                .expires_on
-                .is_none_or(|expires_on| expires_on >= self.day))
+        Ok(!row.needs_recount()
+            && lot.hold_count == 0
+            && (lot.expires_on).is_none_or(|expires_on| expires_on >= self.day))
+    }
+
+    fn read_share_value(
+        &self,
+        holder: &str,
+        stock: StockKey<'_>,
+    ) -> Result<Option<Vec<u8>>, ViewError> {
+        let name = format_share_name(holder.as_bytes(), stock);
+        self.rows
+            .get(&Table::Reservation.encode_key(&[name.as_bytes()]))
     }
 
     fn read_share(&self, holder: &str, stock: StockKey<'_>) -> Result<u64, ViewError> {
-        let value = self.rows.get(
-            &Table::Reservation
-                .encode_key(&[format_share_name(holder.as_bytes(), stock).as_bytes()]),
-        )?;
-        Ok(value
-            .as_deref()
-            .map(Reservation::decode)
-            .transpose()?
-            .map_or(0, |share| share.quantity))
+        let value = self.read_share_value(holder, stock)?;
+        let share = value.as_deref().map(Reservation::decode).transpose()?;
+        Ok(share.map_or(0, |share| share.quantity))
     }
-}
-
-fn encode_transfer(site: &[u8], [from, to]: [&str; 2], granted_at: u64) -> Vec<u8> {
-    let mut bytes = Vec::new();
-    write_integer(&mut bytes, tag::ESCROW_TRANSFER, 0);
-    if site != EscrowRow::DEFAULT_SITE {
-        write_bytes(&mut bytes, tag::SITE, site);
-    }
-    write_bytes(&mut bytes, tag::MEMBER, from.as_bytes());
-    write_bytes(&mut bytes, tag::MEMBER, to.as_bytes());
-    write_integer(&mut bytes, tag::COUNTER, granted_at);
-    bytes
 }
 
 fn encode_recount_request(stock: StockKey<'_>, note: &[u8]) -> Vec<u8> {
@@ -678,7 +577,23 @@ fn encode_operation(type_tag: u8, reservation: &str) -> Vec<u8> {
     bytes
 }
 
-fn encode_refill(holder: &str, stock: StockKey<'_>, quantity: u64) -> Vec<u8> {
+fn encode_release(share: &Reservation<'_>, quantity: u64) -> Vec<u8> {
+    let name = format_share_name(share.holder, share.stock);
+    let mut bytes = encode_operation(tag::STOCK_RELEASE, &name);
+    if quantity < share.quantity {
+        write_integer(&mut bytes, tag::COUNTER, quantity);
+    }
+    write_bytes(&mut bytes, tag::NOTE, RELEASE_NOTE);
+    bytes
+}
+
+/// `protection_stamp` tells the precheck that this protection has no [`Obstacle`] at the site.
+fn encode_refill(
+    holder: &str,
+    stock: StockKey<'_>,
+    quantity: u64,
+    protection_stamp: Option<u64>,
+) -> Vec<u8> {
     let mut bytes = encode_operation(
         tag::STOCK_RESERVE,
         &format_share_name(holder.as_bytes(), stock),
@@ -686,6 +601,7 @@ fn encode_refill(holder: &str, stock: StockKey<'_>, quantity: u64) -> Vec<u8> {
     write_stock_key(&mut bytes, stock);
     write_integer(&mut bytes, tag::QUANTITY, quantity);
     write_bytes(&mut bytes, tag::MEMBER, holder.as_bytes());
+    protection_stamp.inspect(|&stamp| write_integer(&mut bytes, tag::COUNTER, stamp));
     bytes
 }
 

@@ -4,6 +4,7 @@ use kumo_ledger_frozen::formats::schema::{self as frozen, *};
 use kumo_schema::{Field, Kind, Members, OperationType, ParseError, Schema};
 use serde_json::value::RawValue;
 
+use crate::escrow::{ACKNOWLEDGEMENT_NOTE, RELEASE_NOTE, REQUEST_NOTE};
 use crate::operation::{EARLIER_RULES_PERIOD, get_writer_period, is_well_formed};
 use crate::tag;
 
@@ -194,7 +195,7 @@ const TYPES: &[OperationType] = &[
     define_type!("stock.count", STOCK_COUNT: SITE ITEM LOT COUNTED OCCURRED_AT OBSERVED_QUANTITY COUNT_ID INSTANCE; COUNT_NUMBER)
         .with_check(reset_recorded_count),
     define_type!("stock.reserve", STOCK_RESERVE: RESERVATION SITE ITEM LOT QUANTITY HOLDER),
-    define_type!("stock.release", STOCK_RELEASE: RESERVATION INSTANCE),
+    define_type!("stock.release", STOCK_RELEASE: RESERVATION INSTANCE).with_check(check_note),
     define_type!("task.create", TASK_CREATE: TASK SITE TITLE),
     define_type!("task.claim", TASK_CLAIM: TASK INSTANCE),
     define_type!("task.release", TASK_RELEASE: TASK INSTANCE),
@@ -220,11 +221,11 @@ const TYPES: &[OperationType] = &[
     define_type!("entry.amend", ENTRY_AMEND: ID OPTIONAL_SITE ITEM LOT AMENDED_QUANTITY AMENDED_EXPECTED TARGET)
         .with_check(check_amended_figures),
     define_type!("stock.reconcile", STOCK_RECONCILE: PERIOD RECONCILED_LINES).with_check(check_automatic_type),
-    define_type!("item.set", ITEM_SET: ITEM NAME UNIT BARCODE PROTECTED),
+    define_type!("item.set", ITEM_SET: ITEM NAME UNIT BARCODE PROTECTED).with_check(check_note),
     define_type!("lot.set", LOT_SET: ITEM LOT EXPIRES_ON),
     define_type!("lot.hold", LOT_HOLD: HOLD ITEM LOT),
     define_type!("lot.release", LOT_RELEASE: HOLD),
-    define_type!("member.set_sites", MEMBER_SET_SITES: MEMBER SITES),
+    define_type!("member.set_sites", MEMBER_SET_SITES: MEMBER SITES).with_check(check_note),
     define_type!("site.set", SITE_SET: SITE NAME ESCROW_OWNER),
     define_type!("escrow.transfer", ESCROW_TRANSFER: OPTIONAL_SITE PREVIOUS_OWNER NEXT_OWNER PREVIOUS_GRANT).with_check(check_automatic_type),
     define_type!("clock.verify", CLOCK_VERIFY:).with_check(check_automatic_type),
@@ -238,6 +239,21 @@ fn check_automatic_type(_: &mut Members<'_>, is_recorded: bool) -> Result<(), Pa
     is_recorded
         .then_some(())
         .ok_or_else(|| ParseError::new(message).add_parent("type"))
+}
+
+/// The rules give an operation with one of these notes another effect than that of its type.
+fn check_note(members: &mut Members<'_>, is_recorded: bool) -> Result<(), ParseError> {
+    let Some(value) = members.take(NOTE.name) else {
+        return Ok(());
+    };
+    members.push(NOTE.name, value);
+    let is_automatic = serde_json::from_str::<String>(value).is_ok_and(|note| {
+        [ACKNOWLEDGEMENT_NOTE, RELEASE_NOTE, REQUEST_NOTE].contains(&note.as_bytes())
+    });
+    let message = "marks an automatic entry, which only a node writes; change or omit it";
+    (is_recorded || !is_automatic)
+        .then_some(())
+        .ok_or_else(|| ParseError::new(message).add_parent(NOTE.name))
 }
 
 fn check_amended_figures(members: &mut Members<'_>, _: bool) -> Result<(), ParseError> {

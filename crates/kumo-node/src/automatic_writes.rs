@@ -1,32 +1,118 @@
 //! Saves the operations that the application [plans by itself](kumo_view::Application::plan_automatic_writes).
 
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use kumo_replica::RequestError;
-use kumo_view::{Restriction, ViewKind, Writer};
+use kumo_view::{PlanCache, PlanInput, Restriction, ViewKind, ViewReader, Writer};
+use tokio::sync::watch;
 use tokio::task::JoinHandle;
 
 use crate::restrictions::RestrictionRecord;
+use crate::shortages::WaitingWrites;
 use crate::{Node, NodeError, WriteOptions};
 
 const MIN_INTERVAL: Duration = Duration::from_secs(1);
 /// An unchanged view is examined again after this time, since a plan may depend on the date.
 const MAX_IDLE_INTERVAL: Duration = Duration::from_secs(60);
-/// The interval is this many times as long as the last planning took.
+/// The interval between complete plans is this many times as long as the last one took.
 const INTERVAL_FACTOR: u32 = 200;
+const MIN_INCREMENTAL_INTERVAL: Duration = Duration::from_millis(50);
+/// The same factor for incremental plans, up to [`MIN_INTERVAL`].
+const INCREMENTAL_INTERVAL_FACTOR: u32 = 100;
+/// The factor that applies beyond that.
+const MIN_INTERVAL_FACTOR: u32 = 10;
+/// Clients' writes can run between the requests of a large plan.
+const MAX_REQUEST_LENGTH: usize = 1000;
+
+/// The owned parts of a [`PlanInput`].
+pub(crate) struct PlanSource {
+    pub reader: ViewReader,
+    writer: Writer,
+    now_ms: i64,
+    site: Option<String>,
+}
+
+impl PlanSource {
+    pub fn new(node: &Node, reader: ViewReader) -> Self {
+        let chain = reader.chain();
+        Self {
+            writer: Writer::from_chain(chain, node.public_key(), chain.checkpoint_count()),
+            now_ms: (node.read_wall_clock_ms()).saturating_add(node.read_hub_offset_ms()),
+            site: node.settings().site.clone(),
+            reader,
+        }
+    }
+
+    pub fn build_input(&self) -> PlanInput<'_> {
+        PlanInput {
+            rows: &self.reader,
+            membership: self.reader.chain().membership(),
+            writer: &self.writer,
+            writer_role_start: self.reader.find_writer_role_start(&self.writer.key),
+            now_ms: self.now_ms,
+            site: self.site.as_deref(),
+        }
+    }
+
+    /// A request precedes the operations that acknowledge a restriction, so no node has those without it.
+    fn plan_complete_writes(
+        &self,
+        refused_operation: &[u8],
+    ) -> Result<Vec<Vec<u8>>, kumo_view::ViewError> {
+        let (application, input) = (self.reader.application(), self.build_input());
+        let (rows, membership, writer) = (input.rows, input.membership, input.writer);
+        let mut operations =
+            application.plan_requests(rows, membership, writer, input.site, refused_operation)?;
+        operations.extend(application.plan_automatic_writes(
+            rows,
+            membership,
+            writer,
+            input.writer_role_start,
+            input.now_ms,
+        )?);
+        Ok(operations)
+    }
+}
+
+/// Waits until the view or the waiting writes change, or for [`MIN_INTERVAL`].
+async fn wait_for_change<T>(
+    views: &mut watch::Receiver<T>,
+    writes: &mut watch::Receiver<WaitingWrites>,
+) {
+    tokio::select! {
+        _ = views.changed() => {}
+        _ = writes.changed() => writes.mark_changed(),
+        () = tokio::time::sleep(MIN_INTERVAL) => {}
+    }
+}
 
 /// Runs until `get_node` returns `None`, or the node has stopped.
 pub(crate) async fn save_automatic_writes(
     get_node: impl Fn() -> Option<Node>,
     mut record: RestrictionRecord,
 ) {
+    let Some((mut views, mut waiting_writes)) = get_node().map(|node| {
+        let writes = node.shortage_registry().waiting_writes.subscribe();
+        (node.shared().changes.subscribe(), writes)
+    }) else {
+        return;
+    };
+    // Of the complete plans.
     let (mut interval, mut last_run) = (MIN_INTERVAL, None::<(_, Instant)>);
+    let mut next_run_time = Instant::now();
+    // Of the incremental plans, which only a view with restrictions has.
+    let (mut incremental_interval, mut incremental_state) = (None, None);
+    let mut cache = PlanCache::new();
     let mut reversal_task = None;
     // The checkpoint count from which the view has every restriction that a hub had confirmed.
     let (mut catch_up_count, mut was_suspended) = (None, false);
     let mut is_loss_accepted = false;
     loop {
-        tokio::time::sleep(interval).await;
+        tokio::time::sleep(incremental_interval.unwrap_or(interval)).await;
+        if incremental_interval.is_some() {
+            wait_for_change(&mut views, &mut waiting_writes).await;
+        }
         let Some(node) = get_node() else { return };
         // A suspension ends after the view with the missing writes is published, so the plan uses a later view.
         let is_suspended =
@@ -37,18 +123,20 @@ pub(crate) async fn save_automatic_writes(
             Err(_) => continue,
         };
         let (chain, state) = (reader.chain(), (reader.length(), reader.confirmed_length()));
-        let writer = Writer::from_chain(chain, node.public_key(), chain.checkpoint_count());
         let checkpoint_count = chain.checkpoint_count();
-        let is_only_confirmer = chain.confirmers().keys[..] == [writer.key];
+        let is_only_confirmer = chain.confirmers().keys[..] == [node.public_key()];
+        let source = PlanSource::new(&node, reader);
         was_suspended |= is_suspended;
         if node.take_loss_acceptance() {
             (is_loss_accepted, last_run) = (true, None);
         }
-        if writer.is_revoked || is_suspended {
+        if source.writer.is_revoked || is_suspended {
+            (interval, incremental_interval) = (MIN_INTERVAL, None);
             continue;
         }
+        let is_due = incremental_interval.is_none() || Instant::now() >= next_run_time;
         // A reversal may wait for a hub, which must not delay the other writes.
-        if reversal_task.as_ref().is_none_or(JoinHandle::is_finished) {
+        if is_due && reversal_task.as_ref().is_none_or(JoinHandle::is_finished) {
             let node = node.clone();
             reversal_task = Some(tokio::spawn(async move {
                 if let Err(error) = crate::repeated_writes::reverse_repeated_writes(&node).await {
@@ -56,39 +144,68 @@ pub(crate) async fn save_automatic_writes(
                 }
             }));
         }
-        let refused_operation = reader.take_refused_operation();
-        if refused_operation.is_empty()
-            && last_run.is_some_and(|(last_state, time)| {
-                last_state == state && time.elapsed() < MAX_IDLE_INTERVAL
-            })
-        {
+        let refused_operation = match is_due {
+            true => source.reader.take_refused_operation(),
+            false => Vec::new(),
+        };
+        let is_complete = is_due
+            && (!refused_operation.is_empty()
+                || last_run.is_none_or(|(last_state, time)| {
+                    last_state != state || time.elapsed() >= MAX_IDLE_INTERVAL
+                }));
+        let is_changed =
+            incremental_state != Some(state) || waiting_writes.has_changed().unwrap_or(false);
+        if !(is_complete || is_changed && incremental_interval.is_some()) {
             continue;
         }
-        let offset_ms = node.read_hub_offset_ms();
-        let (start, now_ms) = (
-            Instant::now(),
-            node.read_wall_clock_ms().saturating_add(offset_ms),
-        );
-        let site = node.settings().site.clone();
-        let plan = move || {
-            let (application, membership) = (reader.application(), reader.chain().membership());
-            let role_start = reader.find_writer_role_start(&writer.key);
-            let mut operations = application
-                .plan_automatic_writes(&reader, membership, &writer, role_start, now_ms)?;
-            operations.extend(application.plan_requests(
-                &reader,
-                membership,
-                &writer,
-                site.as_deref(),
-                &refused_operation,
-            )?);
-            Ok::<_, kumo_view::ViewError>((operations, application.list_restrictions(&reader)?))
+        let shortages = match is_complete {
+            true => Vec::new(),
+            false => Vec::from_iter(
+                waiting_writes
+                    .borrow_and_update()
+                    .values()
+                    .flatten()
+                    .cloned(),
+            ),
         };
-        let Ok(plan) = tokio::task::spawn_blocking(plan).await else {
+        let (start, mut moved_cache) = (Instant::now(), std::mem::take(&mut cache));
+        let plan = move || {
+            let application = source.reader.application();
+            let operations = match is_complete {
+                true => source.plan_complete_writes(&refused_operation),
+                false => application.plan_incremental_writes(
+                    &source.build_input(),
+                    &shortages,
+                    &mut moved_cache,
+                ),
+            };
+            let add_restrictions =
+                |operations| Ok((operations, application.list_restrictions(&source.reader)?));
+            (operations.and_then(add_restrictions), moved_cache)
+        };
+        let Ok((plan, returned_cache)) = tokio::task::spawn_blocking(plan).await else {
             return;
         };
-        interval = (start.elapsed() * INTERVAL_FACTOR).clamp(MIN_INTERVAL, MAX_IDLE_INTERVAL);
-        last_run = Some((state, start));
+        let duration = start.elapsed();
+        cache = returned_cache;
+        if is_complete {
+            interval = (duration * INTERVAL_FACTOR).clamp(MIN_INTERVAL, MAX_IDLE_INTERVAL);
+            (last_run, next_run_time) = (Some((state, start)), Instant::now() + interval);
+            // An incremental plan follows, although the view may stay unchanged.
+            incremental_state = None;
+            views.mark_changed();
+        } else {
+            incremental_state = Some(state);
+        }
+        let has_restrictions =
+            (plan.as_ref()).is_ok_and(|(_, restrictions)| !restrictions.is_empty());
+        (node.shortage_registry().is_enabled).store(has_restrictions, Ordering::Relaxed);
+        incremental_interval = has_restrictions.then(|| match is_complete {
+            true => MIN_INCREMENTAL_INTERVAL,
+            false => (duration * INCREMENTAL_INTERVAL_FACTOR)
+                .clamp(MIN_INCREMENTAL_INTERVAL, MIN_INTERVAL)
+                .max(duration * MIN_INTERVAL_FACTOR),
+        });
         let result = match plan {
             // The operations may acknowledge a restriction.
             Ok((operations, mut restrictions)) => {
@@ -120,10 +237,15 @@ pub(crate) async fn save_automatic_writes(
                 let problem = record.store_restrictions(restrictions).await;
                 node.set_restriction_problem(problem.clone().or(loss_problem));
                 if problem.is_some() {
-                    last_run = None;
+                    (last_run, incremental_interval) = (None, None);
                     continue;
                 }
-                save_accepted_operations(&node, &operations).await
+                let result = save_accepted_operations(&node, &operations).await;
+                // A saved plan may have been truncated, or be one step of several.
+                if has_restrictions && result.as_ref().is_ok_and(|&saved_count| saved_count > 0) {
+                    incremental_interval = Some(MIN_INCREMENTAL_INTERVAL);
+                }
+                result.map(drop)
             }
             Err(error) => Err(error.into()),
         };
@@ -145,25 +267,26 @@ fn describe_lost_restriction(Restriction { name, .. }: &Restriction) -> String {
     )
 }
 
-/// Saves `operations` in order, except those that the precheck refuses.
+/// Saves `operations` in order, except those that the precheck refuses. Returns the number of saved ones.
 pub(crate) async fn save_accepted_operations(
     node: &Node,
     operations: &[Vec<u8>],
-) -> Result<(), NodeError> {
-    let mut parts = vec![operations];
+) -> Result<u64, NodeError> {
+    let mut parts = Vec::from_iter(operations.chunks(MAX_REQUEST_LENGTH).rev());
+    let mut saved_count = 0;
     while let Some(part) = parts.pop() {
         if part.is_empty() {
             continue;
         }
-        match (node.write_operations(part.to_vec(), WriteOptions::default())).await {
+        match (node.save_operations(part.to_vec(), WriteOptions::default())).await {
             Err(error @ NodeError::Request(RequestError::Rejected { index, .. })) => {
                 tracing::debug!("dropping an automatic operation: {error}");
                 // This refusal must not cause another plan.
                 node.read_view(ViewKind::Latest)?.take_refused_operation();
                 parts.extend([&part[index + 1..], &part[..index]]);
             }
-            result => drop(result?),
+            result => saved_count += result?.entry_count,
         }
     }
-    Ok(())
+    Ok(saved_count)
 }

@@ -64,6 +64,7 @@ mod rules_upgrade;
 mod runtime;
 mod searches;
 mod settings;
+mod shortages;
 mod view_load;
 mod waivers;
 

@@ -15,6 +15,7 @@ use tokio::sync::{mpsc, oneshot};
 
 use crate::runtime::{LocalWork, RunState, Runtime, Shared, start_runtime};
 use crate::searches::SearchPermits;
+use crate::shortages::ShortageRegistry;
 use crate::{DataDirectory, NodeError, Settings, SetupError};
 
 /// The longest wait of [`Node::trust_disk`] for a peer's comparison of the chains.
@@ -105,6 +106,7 @@ struct Inner {
     restriction_problem: parking_lot::Mutex<Option<String>>,
     /// Whether [`Node::accept_data_loss`] has succeeded since the last plan of automatic writes.
     has_accepted_loss: AtomicBool,
+    shortage_registry: ShortageRegistry,
 }
 
 impl Node {
@@ -158,6 +160,7 @@ impl Node {
             unmerged_writes: crate::recovery::UnmergedWrites::read_file(directory),
             restriction_problem: parking_lot::Mutex::default(),
             has_accepted_loss: AtomicBool::default(),
+            shortage_registry: ShortageRegistry::default(),
             runtime,
             run_id: u64::from_le_bytes(crate::generate_random_bytes()),
             data_path: directory.data_path(),
@@ -223,7 +226,18 @@ impl Node {
     ///
     /// After an error, [`NodeError::is_possibly_saved`] says whether the entries may exist. They may
     /// also exist if the future is dropped.
+    ///
+    /// If the precheck refuses them for a [shortage](kumo_view::Shortage), it first waits up to 5 s for other members.
     pub async fn write_operations(
+        &self,
+        operations: Vec<Vec<u8>>,
+        options: WriteOptions,
+    ) -> Result<SavedEntries, NodeError> {
+        self.save_despite_shortages(operations, options).await
+    }
+
+    /// Like [`Self::write_operations`], with one attempt.
+    pub(crate) async fn save_operations(
         &self,
         operations: Vec<Vec<u8>>,
         options: WriteOptions,
@@ -587,6 +601,10 @@ impl Node {
             }),
             _ => unreachable!("the reply to a write names its entries"),
         }
+    }
+
+    pub(crate) fn shortage_registry(&self) -> &ShortageRegistry {
+        &self.inner.shortage_registry
     }
 
     pub(crate) fn search_permits(&self) -> &SearchPermits {

@@ -194,6 +194,27 @@ pub trait Application: Send + Sync + 'static {
         Ok(Vec::new())
     }
 
+    /// Returns the automatic writes that must not wait for the next of those plans, and those that end the `shortages`
+    /// of this node's waiting writes. A node with [restrictions](Self::list_restrictions) asks up to 20 times a second
+    /// while its view changes, so the application skips what `cache` shows to be unchanged.
+    fn plan_incremental_writes(
+        &self,
+        _input: &crate::PlanInput<'_>,
+        _shortages: &[crate::Shortage],
+        _cache: &mut crate::PlanCache,
+    ) -> Result<Vec<Vec<u8>>, ViewError> {
+        Ok(Vec::new())
+    }
+
+    /// Returns what the refused `operations` lack, if other members can supply all of it. The write then waits for that.
+    fn list_shortages(
+        &self,
+        _input: &crate::PlanInput<'_>,
+        _operations: &[Vec<u8>],
+    ) -> Result<Vec<crate::Shortage>, ViewError> {
+        Ok(Vec::new())
+    }
+
     /// Returns the restrictions in `rows`, sorted by name, including those that have ended. The node stores
     /// them outside its directory before its automatic writes, and [shows them](WriterView::restrictions) to each precheck.
     fn list_restrictions(&self, _rows: &dyn Rows) -> Result<Vec<crate::Restriction>, ViewError> {
@@ -612,6 +633,17 @@ pub trait Rows {
     /// The value of `key` in the confirmed prefix of the view, if the source has one, or else its value.
     fn get_confirmed(&self, key: &[u8]) -> Result<Option<Vec<u8>>, ViewError> {
         self.get(key)
+    }
+
+    /// Visits the entries that follow the first `checkpoint_count` checkpoints. Returns `false` instead if there are more
+    /// than `max_entry_count`, or the source lacks any.
+    fn visit_recent_entries(
+        &self,
+        _checkpoint_count: u64,
+        _max_entry_count: u64,
+        _visit: &mut crate::EntryVisitor<'_>,
+    ) -> Result<bool, ViewError> {
+        Ok(false)
     }
 
     /// The version of the rules whose format the rows have, if their source knows it.

@@ -22,4 +22,4 @@ A model found it among the exceptions that release 0.3.0 documents.
   requested the site, or at a site whose stock the admin's node had not seen. It cannot tell an execution in which such a writer issues
   from one in which it never returns. Waiting for all 1,200 devices at every site would be safe, and would never end. A rejected issue flags its row. The test is
   `known_issue_an_offline_device_that_was_moved_issues_newly_protected_stock`.
-- **Expected failure.** `fault_tests/escrow/protection_misses_stock_of_offline_device.py` shows what remains.
+- **Later fix.** [A site now waits for its own devices](../../ledger/site-escrow.md), also if the admin saw no stock there.

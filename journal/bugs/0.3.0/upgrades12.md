@@ -1,4 +1,4 @@
-# upgrades12: a protection does not wait at a site whose empty row was collected (open)
+# upgrades12: a protection does not wait at a site whose empty row was collected
 
 A model tester found it on dbf69b5f.
 
@@ -7,4 +7,4 @@ A model tester found it on dbf69b5f.
 - **Cause.** A site waits only if the admin's view has a row of the item there. That view is the same as if the site had never had the item.
 - **Options, judged by reading; none was built.** Waiting at every site was [shares5](shares5.md): one absent laptop stopped each first delivery.
   Keeping empty rows lets every view grow with history. Waiting at the sites of long-absent members needs their last contacts, which no view has.
-- **Test.** `fault_tests/escrow/collected_row_skips_protection_wait.py` is an expected failure.
+- **Test.** `fault_tests/escrow/collected_row_skips_protection_wait.py` was an expected failure until [a later fix](../../ledger/site-escrow.md).

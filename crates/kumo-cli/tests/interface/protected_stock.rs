@@ -115,7 +115,9 @@ fn successor_of_a_removed_owner_spends_only_after_a_count() {
 
 #[test]
 fn write_without_the_precheck_takes_no_share_of_another_member() {
-    let (hub, [ana, _bo]) = start_depot(["ana", "bo"], 10);
+    let (hub, [ana, mut bo]) = start_depot(["ana", "bo"], 10);
+    // A connected holder would pass its share.
+    bo.disconnect();
     let path = "/v1/operations?precheck=false";
     let mut issue = build_depot_issue(6);
     issue["completed"] = true.into();
@@ -266,4 +268,45 @@ fn unlimited_devices_of_a_large_fleet_get_shares() {
     });
     wait_for_issue(&visitor, 1);
     wait_for_issue(&local, 1);
+}
+
+#[test]
+fn one_tablet_of_an_offline_camp_issues_a_whole_delivery() {
+    let mut hub = TestNode::start_founder();
+    let [mut ana, mut bo, cy] = ["ana", "bo", "cy"].map(|name| {
+        hub.write(json!({"type": "member.set_sites", "member": name, "sites": ["depot"]}));
+        hub.start_member(name, &["writer"])
+    });
+    drop(cy);
+    for device in [&mut ana, &mut bo] {
+        assert!(device.terminate());
+    }
+    ana.start(&["--site", "depot", "--peer", &hub.listen_address]);
+    hub.write_confirmed(&[json!({"type": "item.set", "item": "insulin", "protected": true})]);
+    wait_until("the transfer to the tablet is confirmed there", || {
+        let response = ana.get("/v1/history?view=confirmed&limit=1000");
+        response.body.to_string().contains("escrow.transfer")
+    });
+    ana.write_confirmed(&[json!({"type": "kv.delete", "key": "filler"})]);
+    assert!(hub.terminate());
+    bo.start(&[
+        "--site",
+        "depot",
+        "--peer",
+        &format!("depot={}", ana.listen_address),
+    ]);
+    bo.wait_for_same_view(&ana);
+
+    bo.write(build_receive("depot", "insulin", 90));
+    wait_for_issue(&bo, 50);
+    bo.post("/v1/operations", &build_depot_issue(40))
+        .assert_error(409, "not_owner", "lacks 30; `cy` holds 30");
+    ana.write(build_depot_issue(10));
+}
+
+#[test]
+fn connected_tablet_gets_the_shares_of_another_from_the_hub() {
+    let (hub, [ana, _bo]) = start_depot(["ana", "bo"], 400);
+    ana.write_confirmed(&[build_depot_issue(300)]);
+    assert_eq!(hub.get_quantities(""), json!({"depot/insulin/": 100}));
 }

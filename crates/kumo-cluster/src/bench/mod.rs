@@ -11,6 +11,7 @@ mod merge;
 mod outage;
 pub mod probe;
 pub(crate) mod profiler;
+mod shares;
 mod slow_hub;
 pub mod statistics;
 pub mod threads;
@@ -61,6 +62,8 @@ pub enum BenchCommand {
     Heal(Box<outage::HealArgs>),
     /// Times and verifies the confirmation of a backlog at a hub with a slow uplink.
     SlowHub(Box<slow_hub::SlowHubArgs>),
+    /// Times and verifies a protected delivery to every site, and one device's issue of a whole shelf.
+    Shares(Box<shares::SharesArgs>),
     /// Writes the standard workload into a directory, for `merge --workload`.
     Workload {
         /// The directory to create.
@@ -85,6 +88,7 @@ impl BenchCommand {
             Self::Tail(command) => command.run(is_json),
             Self::Heal(args) => args.run(is_json),
             Self::SlowHub(args) => args.run(is_json),
+            Self::Shares(args) => args.run(is_json),
             Self::Workload {
                 output_directory,
                 workload,

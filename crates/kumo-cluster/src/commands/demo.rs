@@ -99,7 +99,7 @@ impl Demo {
         print_step(
             "an admin marks insulin as protected, and its hub divides the stock into shares",
         );
-        self.protect_insulin().await?;
+        let protection_position = self.protect_insulin().await?;
 
         print_step(
             "both camps and the truck go offline; each camp issues the tents, and tries to take all insulin",
@@ -153,6 +153,7 @@ impl Demo {
             .await?;
         let merge_seconds = heal_time.elapsed().as_secs_f64();
         print_step("verifying");
+        self.record_automatic_entries(protection_position).await?;
         self.check_result(issues, merge_seconds).await
     }
 

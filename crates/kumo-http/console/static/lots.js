@@ -47,6 +47,9 @@ import { createOperationButton, createWriteButton, refreshPage } from "./writes.
 const SHARE_PREFIX = "share-";
 const MAX_SUGGESTED_LOT_COUNT = 12;
 const HORIZONS_IN_DAYS = [30, 90, 180, 365];
+/** A page with protected rows of more sites names no other holders, since each site needs a request. */
+const MAX_SHARE_SITE_COUNT = 4;
+
 let horizonInDays = 90;
 
 /** Returns the unexpired lots without a hold by their expiry, each with the quantity that this device may take. @param {string} site @param {string} item */
@@ -58,6 +61,7 @@ async function listUsableLots(site, item) {
     .map((row) => ({
       ...row,
       expires_on: row.expires_on ?? "9999",
+      shelfQuantity: row.quantity,
       hasShare: findShare(row, shares) !== undefined,
       isInDoubt: Boolean(row.protected && row.recount_reasons?.some(({ code }) => code !== "requested")),
       // The other holders may take what is reserved beyond the quantity on hand.
@@ -65,7 +69,10 @@ async function listUsableLots(site, item) {
         (findShare(row, shares)?.quantity ?? Math.max(row.quantity - row.reserved, 0)) -
         Math.max(row.reserved - row.quantity, 0),
     }))
-    .filter((row) => row.quantity > 0 && !row.held && row.expires_on >= formatUtcDate())
+    .filter(
+      (row) =>
+        (row.quantity > 0 || (row.protected && !row.isInDoubt)) && !row.held && row.expires_on >= formatUtcDate(),
+    )
     .sort((first, second) => first.expires_on.localeCompare(second.expires_on));
 }
 
@@ -80,6 +87,14 @@ export async function listShares(rows) {
   if (!name || !rows.some((row) => row.protected)) return [];
   const reservations = await getAllItems("/v1/reservations", { search: name });
   return reservations.filter((row) => row.holder === name && isShare(row));
+}
+
+/** Returns the other members' shares, if the protected `rows` are of few sites. @param {Stock[]} rows @returns {Promise<Reservation[]>} */
+export async function listOtherShares(rows) {
+  const sites = [...new Set(rows.filter((row) => row.protected).map((row) => row.site))];
+  if (sites.length > MAX_SHARE_SITE_COUNT) return [];
+  const lists = await Promise.all(sites.map((site) => getAllItems("/v1/reservations", { site })));
+  return lists.flat().filter((row) => row.holder !== getCurrentNode()?.name && isShare(row));
 }
 
 /** @param {Stock} stock @param {Reservation[]} shares */
@@ -104,7 +119,7 @@ export async function checkOwnReservations(stock, quantity) {
 /** Returns a question if the site has a usable lot that expires before that of `stock`. @param {Stock} stock */
 export async function checkExpiryOrder({ site, item, expires_on: expiresOn }) {
   if (!expiresOn) return undefined;
-  const earliest = (await listUsableLots(site, item)).find((lot) => lot.expires_on < expiresOn);
+  const earliest = (await listUsableLots(site, item)).find((lot) => lot.quantity > 0 && lot.expires_on < expiresOn);
   return (
     earliest &&
     `Lot ${isolateName(earliest.lot)} expires earlier, on ${earliest.expires_on}. Use that lot first if you can.`
@@ -126,10 +141,17 @@ export async function proposeLots(site, item, quantity) {
       Number(first.isInDoubt) - Number(second.isInDoubt) || Number(second.hasShare) - Number(first.hasShare),
   );
   const lots = usableLots.map((stock) => {
-    const takenQuantity = Math.min(remainingQuantity, stock.quantity);
+    const takenQuantity = Math.min(remainingQuantity, Math.max(stock.quantity, 0));
     remainingQuantity -= takenQuantity;
     return { item, lot: stock.lot, quantity: takenQuantity };
   });
+  // The node asks the other devices for what this one's shares lack.
+  for (const [index, stock] of usableLots.entries()) {
+    if (!stock.protected || stock.isInDoubt) continue;
+    const addedQuantity = Math.min(remainingQuantity, stock.shelfQuantity - lots[index].quantity);
+    lots[index].quantity += addedQuantity;
+    remainingQuantity -= addedQuantity;
+  }
   if (remainingQuantity > 0)
     throw new InputError(
       `only ${quantity - remainingQuantity} are usable on this device; to record more, use Issue in the lot's row`,

@@ -36,6 +36,7 @@ import {
   findShare,
   hasExpired,
   isShare,
+  listOtherShares,
   listShares,
   proposeLots,
 } from "./lots.js";
@@ -155,10 +156,18 @@ function createStockActions(stock, latest, ownSites) {
   );
 }
 
-/** @param {Stock} stock @param {Reservation[]} shares @param {Record<string, string>[]} sites */
-function describeShare(stock, shares, sites) {
+/** @param {Stock} stock @param {Reservation[]} shares @param {Reservation[]} otherShares @param {Record<string, string>[]} sites */
+function describeShare(stock, shares, otherShares, sites) {
   const share = findShare(stock, shares);
-  const text = share ? `Protected. This device's share: ${share.quantity.toLocaleString()}` : "Protected";
+  const holders = otherShares
+    .filter((other) => findShare(stock, [other]))
+    .map(({ holder, quantity }) => `${isolateName(holder)} ${quantity.toLocaleString()}`);
+  const parts = [
+    "Protected",
+    share && `This device's share: ${share.quantity.toLocaleString()}`,
+    holders.length > 0 && `Other shares: ${holders.sort().join(", ")}`,
+  ];
+  const text = parts.filter(Boolean).join(". ");
   const { previous_escrow_owner: previousOwner, escrow_owner: owner } =
     sites.find(({ site }) => site === stock.site) ?? {};
   if (!previousOwner) return text;
@@ -234,6 +243,7 @@ export async function renderStock(query, status) {
     getStockKey(row),
   );
   const shares = await listShares(rows.map(({ value }) => value));
+  const otherShares = await listOtherShares(rows.map(({ value }) => value));
   const sites = rows.some(({ value }) => value.protected) ? await getAllItems("/v1/sites") : [];
   setShownRows(rows.map(({ value }) => value));
   setKnownNames(
@@ -245,7 +255,10 @@ export async function renderStock(query, status) {
     cells: [
       value.site,
       addDetail(describeItem(value), describeProduct({ ...value, held: false })),
-      addDetail(createStockFigure(latest, confirmed), value.protected ? describeShare(value, shares, sites) : ""),
+      addDetail(
+        createStockFigure(latest, confirmed),
+        value.protected ? describeShare(value, shares, otherShares, sites) : "",
+      ),
       latest?.reserved || confirmed?.reserved ? createFigure(latest?.reserved ?? 0, confirmed?.reserved ?? 0) : "",
       createStockActions(value, latest, ownSites),
     ],

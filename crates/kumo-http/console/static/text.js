@@ -78,8 +78,8 @@ export function describeReason(reason, operation = {}, message = reason) {
   }
   if (reason === "not_owner" && / is protected, .* its quantity is in doubt/.test(fallback))
     return "the item is protected, and its quantity is in doubt; count it first";
-  if (reason === "not_owner" && / is protected/.test(fallback))
-    return "the item is protected, and this device's share is too small; wait for a refill, or ask an admin";
+  // Only the node's message says who has the goods, or whom the protection waits for.
+  if (/ (is|has become) protected, and /.test(fallback)) return fallback;
   if (reason === "not_owner" && type === "stock.reserve")
     return "the item is protected, so only the site's escrow owner can reserve it";
   return REASONS[reason] ?? fallback;
@@ -88,6 +88,15 @@ export function describeReason(reason, operation = {}, message = reason) {
 /** Returns undefined if there is none. @param {(string | false | undefined)[]} questions */
 export function joinQuestions(...questions) {
   return questions.filter(Boolean).join(" ") || undefined;
+}
+
+/** The list of an automatic request has keywords, which start with `@`. @param {string[]} names */
+function describeShareRequest(names) {
+  const demandIndex = names.findIndex((name) => name.startsWith("@demand "));
+  if (demandIndex >= 0)
+    return `Request more of ${isolateName(names[demandIndex + 2])} at ${isolateName(names[demandIndex + 1])}`;
+  const sites = new Set(names.filter((name) => !name.startsWith("@")));
+  return sites.size > 0 ? `Request shares at ${[...sites].map(isolateName).join(", ")}` : "Request no further shares";
 }
 
 /** Prevents right-to-left text in a name from reordering the words around it. @param {string} name */
@@ -160,7 +169,7 @@ function describePolicies(operation) {
       "item.set": `Acknowledge the protection of ${describeItem(operation)}`,
     }),
     ...(operation.note?.startsWith("automatic request for the shares") && {
-      "member.set_sites": `Request shares at ${sites}`,
+      "member.set_sites": describeShareRequest(operation.sites ?? []),
     }),
     ...(operation.note?.startsWith("automatic notice") && {
       "escrow.transfer": "Request a recount of earlier protected deliveries",

@@ -273,6 +273,8 @@ test("an admin recalls a lot and protects an item, which offline devices then re
   await tapInDialog("Save");
   await findDialog().getByText("on hold").waitFor();
   await tapInDialog("Close");
+  // The camp's only device would own all its stock.
+  hub.writeConfirmed([{ type: "site.set", site: device.site, escrow_owner: hub.name }]);
   await openTab("Catalogue");
   await findButton(findRow("M20"), "Protect").tap();
   await tapInDialog("Save");
@@ -288,7 +290,7 @@ test("an admin recalls a lot and protects an item, which offline devices then re
   await findButton(findRow("M20", "This device's share"), "Issue").tap();
   await fillDialog({ Quantity: "40" });
   await tapInDialog("Save");
-  await page.getByText("this device's share is too small").waitFor();
+  await page.getByText(/this member's share lacks \d+; .* holds \d+/).waitFor();
   await saveScreenshot("protected");
   await page.getByRole("button", { name: "Take it anyway" }).tap();
   await waitForWrite("Issue 40 × M20");

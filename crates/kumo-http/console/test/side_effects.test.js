@@ -74,6 +74,7 @@ test("the release of a share asks first, and a refused reservation names the pro
   await openConsole([
     buildReceive(device.site, "rice", 100),
     { type: "member.set_sites", member: device.name, sites: [device.site] },
+    { type: "site.set", site: device.site, escrow_owner: hub.name },
     { type: "item.set", item: "rice", protected: true },
   ]);
   await openTab("Reservations");

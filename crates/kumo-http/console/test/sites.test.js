@@ -96,6 +96,8 @@ test("a report and a trace warn of the hubs' work only while the device is offli
 
 test("Issue stock skips a protected lot whose share is used up or in doubt", NEWEST_RULES_ONLY, async () => {
   await openConsole([
+    // As the owner, the device would refill its own share.
+    { type: "site.set", site: device.site, escrow_owner: hub.name },
     { type: "item.set", item: "oil", protected: true },
     ...["V0", "V1", "V2"].flatMap((lot, index) => [
       { ...buildReceive(device.site, "oil", 100), lot },

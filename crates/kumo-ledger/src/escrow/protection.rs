@@ -1,13 +1,17 @@
 //! The start of a protection. A writer that has not received it may issue all the stock that it knows of, so nobody
 //! else gets that stock until each writer that may use its site has acknowledged the protection.
 
+use std::borrow::Cow;
 use std::collections::BTreeSet;
 use std::ops::ControlFlow;
+use std::rc::Rc;
 
 use kumo_chain::{Member, Membership, Role};
 use kumo_log::field::{write_bytes, write_integer};
 use kumo_view::{Conflict, Rows, ViewError, Writer};
 
+use super::protected_sites::may_have_seen_stock;
+use super::requests::Request;
 use super::{
     MAX_UNLIMITED_HOLDER_COUNT, Planner, Policies, encode_recount_request, list_stock_sites,
     scan_prefix,
@@ -32,31 +36,6 @@ pub(crate) const REMOVAL_NOTE: &[u8] =
 
 /// Earlier values of a row of [`Table::MemberSites`], each with the last [`ProtectionRow::sequence_number`] before its change.
 pub(crate) type ReplacedLimits = Vec<(u64, Option<Vec<u8>>)>;
-
-/// Returns the [`ProtectionRow::site_mask`] and the encoded hashes of the sites that have a stock row of `item`.
-pub(crate) fn observe_sites(rows: &dyn Rows, item: &[u8]) -> Result<(u64, Vec<u8>), ViewError> {
-    let (mut mask, mut site_hashes) = (0, Vec::new());
-    for site in list_stock_sites(rows)? {
-        let mut has_stock = false;
-        scan_prefix(
-            rows,
-            &Table::Stock.encode_key(&[&site, item, b""]),
-            |_, _| {
-                has_stock = true;
-                Ok(())
-            },
-        )?;
-        if has_stock {
-            mask |= ProtectionRow::compute_site_bit(&site);
-            write_integer(
-                &mut site_hashes,
-                tag::COUNTS,
-                ProtectionRow::hash_site(&site),
-            );
-        }
-    }
-    Ok((mask, site_hashes))
-}
 
 /// Why the stock that preceded a protection cannot be spent yet.
 pub(crate) enum Obstacle {
@@ -88,7 +67,24 @@ fn has_certain_later_count(row: &StockRow, observed_counts: u64, writer: WriterP
             || row.count_since(row.counts, writer.period) > observed_counts)
 }
 
-impl Planner<'_> {
+/// What a current or former member could do at the start of a protection, and can do now.
+struct MemberHistory<'a> {
+    member: &'a Member,
+    /// Whether it was or is an unlimited hub.
+    is_unlimited_hub: bool,
+    /// The [`SiteList`] of its limit then, and now.
+    limits: [Option<Cow<'a, [u8]>>; 2],
+    may_have_moved: bool,
+    may_have_missed_protection: bool,
+}
+
+pub(super) struct MemberHistories<'a> {
+    members: Vec<MemberHistory<'a>>,
+    /// The unlimited devices at the start of the protection, and now.
+    unlimited_counts: [usize; 2],
+}
+
+impl<'a> Planner<'a> {
     /// Returns what precedes the first grant of `item` at `site`.
     pub(super) fn find_obstacle(
         &self,
@@ -99,15 +95,19 @@ impl Planner<'_> {
             return Ok(None);
         };
         let mut former_names = Vec::new();
-        for member in self.list_possible_spenders(site, protection)? {
+        for member in self.list_possible_spenders(site, item, protection)? {
             if self.has_acknowledged(member, item, protection)? {
                 continue;
             }
-            if self.find_first_role_start(member, protection).is_none() {
-                former_names.push(member.name.clone());
-            } else if member.name != self.policies.get_owner(site) {
+            let is_former = self.find_first_role_start(member, protection).is_none();
+            if !is_former && member.name == self.policies.get_owner(site) {
+                continue;
+            } else if !self.may_have_early_stock(site, item, protection)? {
+                break;
+            } else if !is_former {
                 return Ok(Some(Obstacle::UnawareDevice(member.name.clone())));
             }
+            former_names.push(member.name.clone());
         }
         if !former_names.is_empty() {
             return Ok(Some(Obstacle::FormerDevice(former_names)));
@@ -118,8 +118,8 @@ impl Planner<'_> {
         Ok((!lots.is_empty()).then_some(Obstacle::Conflicts(lots)))
     }
 
-    /// Returns the protection of `item`, if `site` had stock before it and has had no grant since.
-    fn find_pending_protection(
+    /// Returns the protection of `item`, if `site` may have had stock before it and has had no grant since.
+    pub(super) fn find_pending_protection(
         &self,
         site: &[u8],
         item: &[u8],
@@ -136,65 +136,120 @@ impl Planner<'_> {
         Ok(ProtectionRow::is_site_listed(site_hashes.as_deref(), site).then_some(protection))
     }
 
-    /// Returns the current and former members that may have written at `site` before they had `protection`.
-    fn list_possible_spenders(
+    fn load_member_histories(
         &self,
-        site: &[u8],
+        item: &[u8],
         protection: &ProtectionRow,
-    ) -> Result<Vec<&Member>, ViewError> {
-        let (mut spenders, mut unlimited_devices) = (Vec::new(), Vec::new());
-        // The unlimited devices at the start of the protection, and now.
-        let mut unlimited_counts = [0; 2];
+    ) -> Result<Rc<MemberHistories<'a>>, ViewError> {
+        if let Some(histories) = self.member_histories.borrow().get(item) {
+            return Ok(histories.clone());
+        }
+        let (mut members, mut unlimited_counts) = (Vec::new(), [0; 2]);
         for member in self.membership.all_members() {
             let (name, key_id) = (member.name.as_str(), compute_key_id(&member.key));
             let initial_roles =
                 (self.membership).get_roles_at(&member.key, protection.checkpoint_count);
-            let value;
             let (sites, may_have_moved) = match self.find_first_role_start(member, protection) {
                 Some(_) => {
                     let sites = self.policies.member_sites.get(name);
-                    (sites.map(|sites| SiteList(sites)), false)
+                    (sites.map(|sites| Cow::from(&sites[..])), false)
                 }
                 None => {
-                    value = (self.rows).get(&Table::MemberSites.encode_key(&[name.as_bytes()]))?;
+                    let value =
+                        (self.rows).get(&Table::MemberSites.encode_key(&[name.as_bytes()]))?;
                     let limit = SiteLimits(value.as_deref()).find_limit(key_id);
                     // Only an invitation's limit shows that a former writer has not been moved.
-                    (limit.sites, !limit.is_initial)
+                    (
+                        limit.sites.map(|sites| sites.0.to_vec().into()),
+                        !limit.is_initial,
+                    )
                 }
             };
             let initial_sites = (self.policies.replaced_limits.get(name).into_iter())
                 .flatten()
                 .find(|record| record.0 >= protection.sequence_number)
-                .map_or(sites, |(_, value)| {
-                    SiteLimits(value.as_deref()).find_limit(key_id).sites
+                .map_or(sites.clone(), |(_, value)| {
+                    let limit = SiteLimits(value.as_deref()).find_limit(key_id);
+                    limit.sites.map(|sites| sites.0.into())
                 });
-            let states = [(initial_roles, initial_sites), (member.roles, sites)];
+            let mut is_unlimited_hub = false;
+            let states = [(initial_roles, &initial_sites), (member.roles, &sites)];
             for (count, (roles, sites)) in unlimited_counts.iter_mut().zip(states) {
-                *count += usize::from(
-                    roles.contains(Role::Writer)
-                        && !roles.contains(Role::Confirmer)
-                        && sites.is_none()
-                        && name != self.policies.get_owner(site),
-                );
+                let is_hub = roles.contains(Role::Confirmer);
+                *count += usize::from(roles.contains(Role::Writer) && !is_hub && sites.is_none());
+                is_unlimited_hub |= is_hub && sites.is_none();
             }
-            if !self.may_have_missed_protection(member, protection) {
-                continue;
-            }
-            let is_spender = states.iter().any(|(roles, sites)| match sites {
-                Some(sites) => may_have_moved || sites.contains(site),
-                None => roles.contains(Role::Confirmer),
+            members.push(MemberHistory {
+                member,
+                is_unlimited_hub,
+                limits: [initial_sites, sites],
+                may_have_moved,
+                may_have_missed_protection: self.may_have_missed_protection(member, protection),
             });
-            if is_spender {
-                spenders.push(member);
-            } else if sites.is_none() || initial_sites.is_none() {
-                unlimited_devices.push(member);
+        }
+        let histories = Rc::new(MemberHistories {
+            members,
+            unlimited_counts,
+        });
+        (self.member_histories.borrow_mut()).insert(item.to_vec(), histories.clone());
+        Ok(histories)
+    }
+
+    /// Returns the current and former members that may have written at `site` before they had `protection`.
+    /// If its writer saw no stock of `item` there, those are only the members that work at `site`.
+    fn list_possible_spenders(
+        &self,
+        site: &[u8],
+        item: &[u8],
+        protection: &ProtectionRow,
+    ) -> Result<Vec<&'a Member>, ViewError> {
+        let histories = self.load_member_histories(item, protection)?;
+        let [mut spenders, mut unlimited_devices, mut unlimited_hubs]: [Vec<_>; 3] =
+            Default::default();
+        let mut has_limited_member = false;
+        for history @ MemberHistory { member, limits, .. } in &histories.members {
+            let has_site = (limits.each_ref()).map(|sites| {
+                sites
+                    .as_ref()
+                    .is_some_and(|sites| SiteList(sites).contains(site))
+            });
+            has_limited_member |= has_site == [true; 2] && member.roles.contains(Role::Writer);
+            if !history.may_have_missed_protection {
+                continue;
+            } else if has_site.contains(&true)
+                || history.may_have_moved && limits.iter().any(Option::is_some)
+            {
+                spenders.push(*member);
+            } else if history.is_unlimited_hub {
+                unlimited_hubs.push(*member);
+            } else if limits.contains(&None) {
+                unlimited_devices.push(*member);
             }
         }
+        let site_hashes = self.rows.get(&Table::FirstGrant.encode_key(&[item, b""]))?;
+        let has_stock = may_have_seen_stock(protection, &site_hashes.unwrap_or_default(), site);
+        if has_stock || !has_limited_member && histories.unlimited_counts[0] == 0 {
+            spenders.extend(unlimited_hubs);
+        }
+        let owner = self.policies.get_owner(site);
+        let owner_count = usize::from(
+            !self.has_role(owner, Role::Confirmer)
+                && !self.policies.member_sites.contains_key(owner),
+        );
         // One of so many devices is always offline, so the wait would never end.
-        let needs_request =
-            (unlimited_counts.iter()).all(|&count| count > MAX_UNLIMITED_HOLDER_COUNT);
+        let needs_request = !has_stock && has_limited_member
+            || (histories.unlimited_counts.iter())
+                .all(|&count| count > MAX_UNLIMITED_HOLDER_COUNT + owner_count);
+        let has_site_device = self.iter_site_devices(site).next().is_some();
         for member in unlimited_devices {
-            if !needs_request
+            let is_visitor = !has_stock
+                && has_site_device
+                && self
+                    .membership
+                    .get_roles(&member.key)
+                    .contains(Role::Writer)
+                && self.policies.find_own_site(&member.name).is_some();
+            if !(needs_request || is_visitor)
                 || self.has_requested_site(&member.name, compute_key_id(&member.key), site)?
             {
                 spenders.push(member);
@@ -229,12 +284,14 @@ impl Planner<'_> {
         if (self.membership.find_member(name))
             .is_some_and(|member| compute_key_id(&member.key) == key_id)
         {
-            let sites = self.policies.requested_sites.get(name);
-            return Ok(sites.is_some_and(|sites| SiteList(sites).contains(site)));
+            let request = self.policies.requests.get(name);
+            return Ok(request.is_some_and(|request| request.has_site(site)));
         }
         let value = (self.rows).get(&Table::ShareRequest.encode_key(&[name.as_bytes()]))?;
         let request: Option<(u64, &[u8])> = value.as_deref().map(decode_record).transpose()?;
-        Ok(request.is_some_and(|(id, sites)| id == key_id && SiteList(sites).contains(site)))
+        Ok(request.is_some_and(|(id, sites)| {
+            id == key_id && Request::decode(SiteList(sites)).has_site(site)
+        }))
     }
 
     /// Returns the recount requests that end `obstacle`.
@@ -380,8 +437,9 @@ impl Planner<'_> {
         let (mut sites, mut are_notices_confirmed) = (Vec::new(), true);
         for site in list_stock_sites(self.rows)? {
             if let Some(protection) = self.find_pending_protection(&site, item)?
-                && (self.list_possible_spenders(&site, protection)?.iter())
+                && (self.list_possible_spenders(&site, item, protection)?.iter())
                     .any(|spender| spender.key == member.key)
+                && self.may_have_early_stock(&site, item, protection)?
             {
                 if let Some(mut notice) = self.plan_loss_notice(&site, self.writer, self.writer)? {
                     notice.retain(|notice| !operations.contains(notice));

@@ -1,88 +1,188 @@
-//! In a fleet with too many unlimited devices to give each a share, a device requests the shares of the sites where it works.
+//! What a node states about itself in its row of [`Table::ShareRequest`](crate::rows::Table::ShareRequest).
+//!
+//! Rules version 6 store only a list of site names there. Keywords in that list start further fields, which release 0.4.0
+//! reads as sites without stock.
 
-use kumo_chain::{Membership, Role};
+use std::borrow::Cow;
+
+use kumo_chain::Role;
 use kumo_log::field::{write_bytes, write_integer};
-use kumo_view::{Rows, ViewError, Writer};
+use kumo_view::{Shortage, ViewError};
 
-use super::{MAX_UNLIMITED_HOLDER_COUNT, Planner, Policies, list_stock_sites};
+use super::demands::Demand;
+use super::{Planner, has_stock_rows};
+use crate::names::clean_name;
 use crate::operation::{Action, SiteList, decode_operations};
 use crate::tag;
 
-/// The `note` of a `member.set_sites` that limits nothing, and lists the sites whose shares its writer requests.
+/// The `note` of a `member.set_sites` that limits nothing, and has its writer's [`Request`].
 pub(crate) const REQUEST_NOTE: &[u8] =
     b"automatic request for the shares of these sites; it sets no limit";
 /// A further site replaces the oldest one, other than the node's own.
 const MAX_REQUESTED_SITE_COUNT: usize = 4;
+/// Precedes [`Request::own_site`].
+const SITE_KEYWORD: &[u8] = b"@site";
+/// Sets [`Request::is_current_owner`].
+const OWNER_KEYWORD: &[u8] = b"@owner";
+/// Starts a [`Demand`]. The same entry has its numbers and the number of its names, which follow.
+const DEMAND_KEYWORD: &str = "@demand ";
 
-/// See [`Application::plan_requests`](kumo_view::Application::plan_requests).
-pub(crate) fn plan_request(
-    rows: &dyn Rows,
-    membership: &Membership,
-    writer: &Writer,
-    own_site: Option<&str>,
-    refused_entry: &[u8],
-) -> Result<Option<Vec<u8>>, ViewError> {
-    if membership.member_count() <= MAX_UNLIMITED_HOLDER_COUNT
-        || membership.get_roles(&writer.key).contains(Role::Confirmer)
-        || (own_site.is_none() && refused_entry.is_empty())
-    {
-        return Ok(None);
-    }
-    let policies = Policies::load(rows, membership)?;
-    if policies.protected_items.is_empty() || policies.member_sites.contains_key(&writer.name) {
-        return Ok(None);
-    }
-    let planner = Planner::new(rows, membership, &policies, writer);
-    let old_sites = (policies.requested_sites.get(&writer.name)).map(|sites| SiteList(sites));
-    let mut sites = Vec::from_iter(old_sites.unwrap_or_default().iter());
-    let is_missing = |site: &[u8], sites: &[&[u8]]| {
-        !sites.contains(&site)
-            && policies.get_owner(site) != writer.name
-            && planner.list_candidates(site).1
-    };
-    let own_site = own_site.map(str::as_bytes);
-    // The node's site is the name of a LAN, which need not be a site of the ledger.
-    if let Some(site) = own_site
-        && is_missing(site, &sites)
-        && list_stock_sites(rows)?.contains(site)
-    {
-        return Ok(Some(encode_request(&writer.name, &[site])));
-    }
-    let operations = decode_operations(refused_entry).unwrap_or_default();
-    let refused_site = operations
-        .iter()
-        .find_map(|operation| match &operation.action {
-            Action::Move(movement) => movement.source.filter(|site| {
-                (movement.lines.iter()).any(|line| policies.protected_items.contains(line.item))
-                    && is_missing(site, &sites)
-            }),
-            _ => None,
-        });
-    match refused_site {
-        Some(site) if list_stock_sites(rows)?.contains(site) => sites.push(site),
-        _ => return Ok(None),
-    }
-    // A request that lacks the node's site means that the node has moved, so list it even before it has stock.
-    if let Some(site) = own_site
-        && (1..=crate::MAX_NAME_BYTES).contains(&site.len())
-        && !sites.contains(&site)
-    {
-        sites.insert(0, site);
-    }
-    while sites.len() > MAX_REQUESTED_SITE_COUNT {
-        sites.remove(usize::from(Some(sites[0]) == own_site));
-    }
-    Ok(Some(encode_request(&writer.name, &sites)))
+#[derive(Clone, Default, PartialEq)]
+pub(super) struct Request {
+    /// In a fleet with too many unlimited devices to give each a share, the sites whose shares the member requests.
+    pub sites: Vec<Vec<u8>>,
+    /// The site on whose LAN the device is.
+    pub own_site: Option<Vec<u8>>,
+    /// Whether an escrow owner without `own_site` selects holders by theirs, which release 0.4.0 does not.
+    pub is_current_owner: bool,
+    pub demands: Vec<Demand>,
 }
 
-fn encode_request(member: &str, sites: &[&[u8]]) -> Vec<u8> {
-    let mut bytes = Vec::new();
-    write_integer(&mut bytes, tag::MEMBER_SET_SITES, 0);
-    write_bytes(&mut bytes, tag::MEMBER, member.as_bytes());
-    write_integer(&mut bytes, tag::SITE_COUNT, sites.len() as u64);
-    for site in sites {
-        write_bytes(&mut bytes, tag::SITE, site);
+impl Request {
+    pub fn decode(list: SiteList<'_>) -> Self {
+        let (mut request, mut names) = (Self::default(), list.iter());
+        while let Some(name) = names.next() {
+            match name {
+                SITE_KEYWORD => request.own_site = names.next().map(<[u8]>::to_vec),
+                OWNER_KEYWORD => request.is_current_owner = true,
+                _ => match parse_demand_header(name) {
+                    Some([sequence_number, instance, quantity, name_count]) => {
+                        let mut names = names.by_ref().take(name_count.min(3) as usize);
+                        request.demands.push(Demand {
+                            names: [(); 3].map(|()| names.next().unwrap_or_default().to_vec()),
+                            sequence_number,
+                            instance,
+                            quantity,
+                        });
+                    }
+                    None => request.sites.push(name.to_vec()),
+                },
+            }
+        }
+        request
     }
-    write_bytes(&mut bytes, tag::NOTE, REQUEST_NOTE);
-    bytes
+
+    fn encode(&self, member: &str) -> Vec<u8> {
+        let mut names = Vec::from_iter(self.sites.iter().map(|site| Cow::from(&site[..])));
+        if let Some(site) = &self.own_site {
+            names.extend([SITE_KEYWORD, site].map(Cow::from));
+        }
+        names.extend(self.is_current_owner.then_some(OWNER_KEYWORD.into()));
+        for demand in &self.demands {
+            // A site name cannot be empty, as a lot can.
+            let row_names = demand.names.iter().filter(|name| !name.is_empty());
+            let header = format!(
+                "{DEMAND_KEYWORD}{} {} {} {}",
+                demand.sequence_number,
+                demand.instance,
+                demand.quantity,
+                row_names.clone().count()
+            );
+            names.push(header.into_bytes().into());
+            names.extend(row_names.map(|name| Cow::from(&name[..])));
+        }
+        let mut bytes = Vec::new();
+        write_integer(&mut bytes, tag::MEMBER_SET_SITES, 0);
+        write_bytes(&mut bytes, tag::MEMBER, member.as_bytes());
+        write_integer(&mut bytes, tag::SITE_COUNT, names.len() as u64);
+        for name in names {
+            write_bytes(&mut bytes, tag::SITE, &name);
+        }
+        write_bytes(&mut bytes, tag::NOTE, REQUEST_NOTE);
+        bytes
+    }
+
+    /// Whether the member gets shares of `site` although it is one of many unlimited devices.
+    pub fn has_site(&self, site: &[u8]) -> bool {
+        self.own_site.as_deref() == Some(site) || self.sites.iter().any(|other| other == site)
+    }
+}
+
+fn parse_demand_header(name: &[u8]) -> Option<[u64; 4]> {
+    let text = str::from_utf8(name.strip_prefix(DEMAND_KEYWORD.as_bytes())?).ok()?;
+    let numbers: Option<Vec<u64>> = text.split(' ').map(|part| part.parse().ok()).collect();
+    numbers?.try_into().ok()
+}
+
+impl Planner<'_> {
+    /// Returns this node's request, if that differs from the stored one. Without `shortages`, it keeps the stored demands.
+    pub(super) fn plan_request(
+        &self,
+        site_setting: Option<&str>,
+        refused_entry: &[u8],
+        shortages: Option<&[Shortage]>,
+    ) -> Result<Option<Vec<u8>>, ViewError> {
+        let policies = self.policies;
+        if !self.has_rules_6 || policies.protected_items.is_empty() {
+            return Ok(None);
+        }
+        let old_request = (policies.requests.get(self.writer).cloned()).unwrap_or_default();
+        let mut request = old_request.clone();
+        let is_device = !self.has_role(self.writer, Role::Confirmer);
+        // The setting is the name of a LAN, which need not be a site of the ledger.
+        request.own_site = site_setting
+            .map(|site| clean_name(site).as_bytes().to_vec())
+            .filter(|site| {
+                is_device
+                    && (1..=crate::MAX_NAME_BYTES).contains(&site.len())
+                    && policies.is_site_allowed(self.writer, site)
+            });
+        if is_device && !policies.member_sites.contains_key(self.writer) {
+            self.update_requested_sites(&mut request, refused_entry)?;
+        }
+        request.is_current_owner |= request.own_site.is_none()
+            && (policies.designated_owners.iter()).any(|(site, owner)| {
+                owner == self.writer && self.iter_site_devices(site).next().is_some()
+            });
+        if let Some(shortages) = shortages {
+            let demands = self.list_own_demands(shortages)?;
+            // An ended demand has no effect, so its removal is not worth an entry.
+            if demands != self.list_open_demands(&old_request.demands)? {
+                request.demands = demands;
+            }
+        }
+        Ok((request != old_request).then(|| request.encode(self.writer)))
+    }
+
+    /// Adds the node's own site, or else the site of a `refused_entry`, if only requests give shares there.
+    fn update_requested_sites(
+        &self,
+        request: &mut Request,
+        refused_entry: &[u8],
+    ) -> Result<(), ViewError> {
+        let (own_site, sites) = (request.own_site.as_ref(), &mut request.sites);
+        let is_missing = |site: &[u8], sites: &[Vec<u8>]| {
+            Ok::<_, ViewError>(
+                !sites.iter().any(|other| other == site)
+                    && self.policies.get_owner(site) != self.writer
+                    && self.list_candidates(site).1
+                    && has_stock_rows(self.rows, site)?,
+            )
+        };
+        // A list that lacks the node's site means that the node has moved.
+        if let Some(site) = own_site
+            && is_missing(site, sites)?
+        {
+            *sites = vec![site.clone()];
+            return Ok(());
+        }
+        for operation in decode_operations(refused_entry).unwrap_or_default() {
+            if let Action::Move(movement) = &operation.action
+                && let Some(site) = movement.source
+                && (movement.lines.iter())
+                    .any(|line| self.policies.protected_items.contains(line.item))
+                && is_missing(site, sites)?
+            {
+                sites.push(site.to_vec());
+                if let Some(site) = own_site.filter(|site| !sites.contains(site)) {
+                    sites.insert(0, site.clone());
+                }
+                while sites.len() > MAX_REQUESTED_SITE_COUNT {
+                    sites.remove(usize::from(sites.first() == own_site));
+                }
+                break;
+            }
+        }
+        Ok(())
+    }
 }

@@ -84,6 +84,11 @@ impl<'a> Operation<'a> {
             && matches!(&self.action, Action::Move(movement) if movement.source.is_some())
     }
 
+    /// Whether it is a `stock.issue` that an escrow covers instead of a reservation.
+    pub(crate) fn is_owner_issue(&self) -> bool {
+        self.type_tag == crate::tag::STOCK_ISSUE && self.observed.counter > Some(0)
+    }
+
     /// Returns the shipment's name and the movement, if the operation is a dispatch or an offer.
     pub(crate) fn as_dispatch(&self) -> Option<(&'a [u8], &Movement<'a>)> {
         match &self.action {

@@ -25,7 +25,7 @@ pub struct Observed {
     pub counter: Option<u64>,
     /// Why the node flags the operation's rows.
     pub recount_causes: RecountCauses,
-    /// Whether a confirmed reservation covered the outflow, which makes it completed.
+    /// Whether a confirmed reservation or escrow covered the outflow, which makes it completed.
     pub is_guaranteed: bool,
     /// Whether no other machine had confirmed the writer's wall clock. A movement records that only if a row was counted.
     pub has_unconfirmed_clock: bool,
@@ -99,6 +99,11 @@ impl Observed {
     /// Sets that bit, after [`Self::set_receipt_counts`].
     pub(crate) fn record_part_of_increased_dispatch(&mut self) {
         self.counter = Some(self.counter.unwrap_or(1 << OVERLAP_OFFSET) | PART_BIT);
+    }
+
+    /// Marks an [owner's issue](Operation::is_owner_issue). The `counter` stays even only for a [prompt claim](Operation::is_prompt_claim).
+    pub(crate) fn record_owner_issue(&mut self) {
+        self.counter = Some(1 + u64::from(self.counter.is_some()));
     }
 
     /// For a dispatch, records `trips`. The `counter` becomes odd, or even for a [prompt claim](Operation::is_prompt_claim).

@@ -235,7 +235,7 @@ impl Preparer<'_> {
                 && amendment.quantity > Some(line.quantity)
                 && !movement.options.overrides_escrow
             {
-                self.check_spender(outflow.key, None)?;
+                self.check_spender(outflow.key, None, true, true)?;
             }
         }
         Ok(())

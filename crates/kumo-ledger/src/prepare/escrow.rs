@@ -1,5 +1,7 @@
 //! Refuses to take protected stock from a member that may still spend it offline.
 
+use std::cmp::Reverse;
+
 use kumo_view::{Refusal, Restriction, Rows, ViewError, Writer};
 
 use super::Preparer;
@@ -12,6 +14,8 @@ use crate::rows::{
 };
 use crate::rules::{describe_stock, quote_name};
 
+/// A refusal names this many holders, and counts the others.
+const MAX_NAMED_HOLDER_COUNT: usize = 8;
 const LOST_PROTECTION_PROBLEM: &str = "this node has lost the write that protected it; reach a hub";
 
 /// Whether the entry `bytes` takes, reserves or releases protected stock without `override_escrow`.
@@ -150,11 +154,14 @@ impl Preparer<'_> {
     }
 
     /// Refuses a claim on protected `stock` that another member may spend too, or that this node may have spent.
-    /// `reservation` is the one that the claim names. Returns whether the claim passes.
+    /// `reservation` is the one that the claim names. Unless it `exceeds_share`, an owner claims as any holder does.
+    /// Returns whether the claim passes.
     pub(super) fn check_spender(
         &mut self,
         stock: StockKey<'_>,
         reservation: Option<&[u8]>,
+        exceeds_share: bool,
+        may_have_obstacle: bool,
     ) -> Result<bool, ViewError> {
         let restrictions = self.view.restrictions;
         let is_owner = self.executor.is_escrow_owner(stock);
@@ -169,7 +176,7 @@ impl Preparer<'_> {
         let Some(is_owner) = is_owner.or(is_protection_lost.then_some(false)) else {
             return Ok(true);
         };
-        let takes_unreserved_stock = is_owner && reservation.is_none();
+        let takes_unreserved_stock = is_owner && reservation.is_none() && exceeds_share;
         let problem = if self.view.may_lack_own_writes {
             Some("this node may have lost writes that spent it; reach a hub")
         } else if is_protection_lost {
@@ -195,7 +202,9 @@ impl Preparer<'_> {
                 )
             });
         }
-        let is_pending = reservation.is_none() && !self.check_protection_start(stock, is_owner)?;
+        let is_pending = may_have_obstacle
+            && reservation.is_none()
+            && !self.check_protection_start(stock, is_owner)?;
         let mut causes = self.executor.find_stock(stock).recount_causes();
         if !takes_unreserved_stock {
             // What a removed or restored member may have spent is unreserved now, so the other holders continue.
@@ -208,6 +217,76 @@ impl Preparer<'_> {
             });
         }
         Ok(problem.is_none() && !needs_recount && !is_pending)
+    }
+
+    /// If the writer may not take `quantity` of protected `stock`, gives the refusal the members that have the rest.
+    pub(super) fn describe_holders(
+        &mut self,
+        stock: StockKey<'_>,
+        quantity: u64,
+    ) -> Result<(), ViewError> {
+        let Some(is_owner) = self.executor.is_escrow_owner(stock) else {
+            return Ok(());
+        };
+        let (row, own_share) = (
+            self.executor.find_stock(stock),
+            self.executor.read_reserved_quantity(None, stock),
+        );
+        if quantity <= own_share + u64::from(is_owner) * row.unreserved_quantity() {
+            return Ok(());
+        }
+        let (mut shares, mut rest) = (Vec::new(), row.reserved.saturating_sub(own_share));
+        for member in self.view.membership.members() {
+            let name = member.name.as_bytes();
+            if rest > 0
+                && name != self.executor.writer()
+                && let share_name = format_share_name(name, stock)
+                && let Some(value) = (self.view.latest)
+                    .get(&Table::Reservation.encode_key(&[share_name.as_bytes()]))?
+            {
+                let share = Reservation::decode(&value)?.quantity;
+                rest = rest.saturating_sub(share);
+                shares.push((Reverse(share), name));
+            }
+        }
+        shares.sort();
+        let other_shares = shares.split_off(shares.len().min(MAX_NAMED_HOLDER_COUNT));
+        let mut parts = Vec::from_iter(
+            (shares.iter())
+                .map(|(Reverse(share), name)| format!("{} holds {share}", quote_name(name))),
+        );
+        if !other_shares.is_empty() {
+            let sum: u64 = other_shares.iter().map(|(Reverse(share), _)| share).sum();
+            parts.push(format!("{} other members hold {sum}", other_shares.len()));
+        }
+        let owner =
+            quote_name((self.executor.find_escrow(stock.site)).map_or(b"", |row| row.owner));
+        if !is_owner && row.unreserved_quantity() > 0 {
+            parts.push(format!(
+                "the escrow owner {owner} holds {}",
+                row.unreserved_quantity()
+            ));
+        }
+        parts.extend((rest > 0).then(|| format!("other reservations have {rest}")));
+        let advice = if quantity > row.quantity() {
+            format!("only {} are on hand", row.quantity())
+        } else if quantity > row.quantity().saturating_sub(rest) {
+            format!(
+                "{}; use or release those reservations, or set `override_escrow`",
+                parts.join(", ")
+            )
+        } else {
+            let nodes = match is_owner || shares.is_empty() || row.unreserved_quantity() > 0 {
+                true => "them".into(),
+                false => format!("them and the escrow owner {owner}"),
+            };
+            format!(
+                "{}; connect this node with {nodes} and retry, issue those goods on their nodes, or set `override_escrow`",
+                parts.join(", ")
+            )
+        };
+        (self.executor.share_advice).push((Table::Stock.encode_key(&stock.names()), advice));
+        Ok(())
     }
 
     /// Whether the escrow row of `site` is unconfirmed, or precedes a loss of this node's data or role.

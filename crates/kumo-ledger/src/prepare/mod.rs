@@ -18,9 +18,10 @@ use kumo_view::{Context, Preparation, Transaction, ViewError, WriterView};
 pub(crate) use self::escrow::{
     find_earlier_refusal, names_foreign_protected_stock, takes_protected_stock,
 };
+pub(crate) use self::policy::is_limited_expiry_date;
 use crate::operation::{
     Action, Instance, MovementKind, Observed, ObservedReceipts, Operation, Policy, TaskChange,
-    visit_entry,
+    decode_operations, visit_entry,
 };
 use crate::rows::{Reservation, StockKey, Table, Task};
 use crate::rules::Executor;
@@ -93,12 +94,22 @@ impl Preparer<'_> {
         type_value: u64,
     ) -> Result<(), ViewError> {
         // The operation borrows names from these.
-        let (transit, lots, receipts, encoded_hashes);
+        let (completed_bytes, transit, lots, receipts, encoded_hashes);
         let mut target_bytes = Vec::new();
         let input_counter = operation.observed.counter;
         let planned_quantity =
             input_counter.filter(|_| operation.note == Some(crate::escrow::RELEASE_NOTE));
         let mut operation = operation.remove_recorded_fields();
+        completed_bytes = self.copy_catalogue_fields(&operation);
+        if let Some(bytes) = &completed_bytes
+            && let Some(completed) = decode_operations(bytes).unwrap_or_default().pop()
+        {
+            operation = Operation {
+                note: operation.note,
+                operator: operation.operator,
+                ..completed
+            };
+        }
         transit = self.copy_shipment_row(&operation.action);
         if let Some((_, value)) = &transit {
             shipment::complete_handoff_end(&mut operation, value);
@@ -163,9 +174,10 @@ impl Preparer<'_> {
             Action::Reserve { stock, .. } => {
                 let held_lots = self.load_held_lots(|item| item == stock.item)?;
                 self.check_held_spellings(&held_lots, *stock)?;
-                let is_accepted = self.check_spender(*stock, None)?;
-                observed.counter =
-                    (self.executor.find_pending_protection(*stock)).filter(|_| is_accepted);
+                let stamp = self.executor.find_pending_protection(*stock);
+                // The planner has found no obstacle to the protection whose stamp it states.
+                let is_accepted = self.check_spender(*stock, None, true, input_counter != stamp)?;
+                observed.counter = stamp.filter(|_| is_accepted);
             }
             Action::ChangeTask(name, change) => self.observe_task(name, *change, observed),
             Action::ReleaseReservation(name) => {

@@ -10,7 +10,7 @@ use crate::operation::{Line, Lines, Movement, Observed};
 use crate::query::HeldLots;
 use crate::reason::{LOT_EXPIRED, LOT_HELD, NOT_FOUND};
 use crate::rows::{
-    RECORDING_MARGIN_SECONDS, RecountCauses, Reservation, StockKey, Table, decode_key,
+    EscrowRow, RECORDING_MARGIN_SECONDS, RecountCauses, Reservation, StockKey, Table, decode_key,
 };
 use crate::rules::{describe_stock, quote_name};
 use crate::{MAX_LIST_LENGTH, SECONDS_PER_DAY, tag};
@@ -66,6 +66,13 @@ impl Preparer<'_> {
             tag::STOCK_ADJUST => HeldLots::default(),
             _ => self.load_held_lots(|item| movement.lines.iter().any(|line| line.item == item))?,
         };
+        // No other member can take the owner's goods, so only a count that includes this claim could make it fail.
+        let is_owner_claim = movement.reservation.is_none()
+            && !movement.options.overrides_escrow
+            && self.executor.has_rules_6()
+            && self.executor.is_escrow_owner(first_key) == Some(true)
+            && EscrowRow::find_value(self.view.confirmed, site)?.is_some();
+        let mut needs_escrow = false;
         for line in movement.lines.iter() {
             let key = line.get_key(site);
             self.executor.set_checked_outflow(movement, Some(key));
@@ -90,19 +97,38 @@ impl Preparer<'_> {
             let is_included = movement
                 .get_outflow(line)
                 .is_some_and(|posting| posting.delta == 0);
+            let is_owner = self.executor.is_escrow_owner(key);
+            let quantity = match is_owner.is_some() || movement.reservation.is_some() {
+                true => *(drawn_quantities.entry(key))
+                    .and_modify(|sum: &mut u64| *sum = sum.saturating_add(line.quantity))
+                    .or_insert(line.quantity),
+                false => line.quantity,
+            };
+            let share = (is_owner.filter(|_| self.executor.has_rules_6()))
+                .map_or(0, |_| self.executor.read_reserved_quantity(None, key));
             if !movement.options.overrides_escrow && !is_included {
-                observed.is_guaranteed &= self.check_spender(key, movement.reservation)?;
+                observed.is_guaranteed &=
+                    self.check_spender(key, movement.reservation, quantity > share, true)?;
+                if movement.reservation.is_none() {
+                    self.describe_holders(key, quantity)?;
+                }
             }
             observed.is_guaranteed &= lot.hold_count == 0
-                && (movement.reservation.is_some() || self.executor.is_in_other_escrow(key));
+                && (movement.reservation.is_some() || is_owner == Some(is_owner_claim));
             if observed.is_guaranteed {
-                let quantity = drawn_quantities.entry(key).or_insert(0);
-                *quantity += line.quantity;
-                let deficit = (self.executor.is_escrow_owner(key))
-                    .map_or(0, |_| self.executor.find_stock(key).deficit());
-                observed.is_guaranteed = quantity.saturating_add(deficit)
-                    <= self.find_confirmed_quantity(movement.reservation, key)?;
+                let row = is_owner
+                    .map(|_| self.executor.find_stock(key))
+                    .unwrap_or_default();
+                let quantity = quantity.saturating_add(row.deficit());
+                if quantity > self.find_confirmed_quantity(movement.reservation, key)? {
+                    needs_escrow = true;
+                    observed.is_guaranteed = is_owner_claim
+                        && quantity <= share.saturating_add(row.unreserved_quantity());
+                }
             }
+        }
+        if needs_escrow && observed.is_guaranteed && type_tag == tag::STOCK_ISSUE {
+            observed.record_owner_issue();
         }
         self.executor.set_checked_outflow(movement, None);
         Ok(())
@@ -266,12 +292,14 @@ impl Preparer<'_> {
     /// Returns the greatest claim on `stock` that the writer can make without naming a reservation.
     fn find_usable_quantity(&mut self, stock: StockKey<'_>, overrides_escrow: bool) -> u64 {
         let row = self.executor.find_stock(stock);
-        match self.executor.is_escrow_owner(stock) {
+        let unreserved_quantity = match self.executor.is_escrow_owner(stock) {
             Some(_) if overrides_escrow => return row.quantity(),
-            Some(true) | None => return row.unreserved_quantity(),
-            Some(false) => {}
-        }
+            Some(false) => 0,
+            Some(true) if self.executor.has_rules_6() => row.unreserved_quantity(),
+            _ => return row.unreserved_quantity(),
+        };
         (self.executor.read_reserved_quantity(None, stock)).saturating_sub(row.deficit())
+            + unreserved_quantity
     }
 
     /// Returns the seconds since 1970 by the last sample of a hub's clock.

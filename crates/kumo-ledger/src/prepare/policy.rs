@@ -1,16 +1,107 @@
 //! Records what a policy replaces, so that a merge lets it replace nothing else.
 
-use kumo_view::ViewError;
+use kumo_log::field::{write_bytes, write_integer};
+use kumo_view::{Rows, ViewError, Writer};
 
 use super::Preparer;
-use crate::operation::{Instance, Observed, Policy};
-use crate::reason::NOT_FOUND;
+use crate::operation::{Action, Instance, Observed, Operation, Policy, decode_operations};
+use crate::reason::{NOT_FOUND, SITE_NOT_ALLOWED};
 use crate::rows::{
-    HoldRow, ItemRow, LotRow, ProtectionRow, SiteLimits, SiteRow, Table, compute_key_id,
+    HoldRow, ItemRow, LotRow, ProtectionRow, SiteLimits, SiteRow, StockKey, Table, compute_key_id,
     decode_record,
 };
+use crate::rules::describe_stock;
+use crate::tag;
+
+/// Whether the entry `bytes` has a `lot.set`, and `writer` has a site limit.
+pub(crate) fn is_limited_expiry_date(
+    bytes: &[u8],
+    writer: &Writer,
+    rows: &dyn Rows,
+) -> Result<bool, ViewError> {
+    let value = rows.get(&Table::MemberSites.encode_key(&[writer.name.as_bytes()]))?;
+    let limit = SiteLimits(value.as_deref()).find_limit(compute_key_id(&writer.key));
+    Ok(limit.sites.is_some()
+        && (decode_operations(bytes).unwrap_or_default().iter())
+            .any(|operation| operation.type_tag == tag::LOT_SET))
+}
 
 impl Preparer<'_> {
+    /// If `operation` sets only `protected` or only `escrow_owner`, returns it with the stored fields that it would erase.
+    pub(super) fn copy_catalogue_fields(&mut self, operation: &Operation<'_>) -> Option<Vec<u8>> {
+        let encode_fields = |fields: &[(u8, Option<&[u8]>)]| {
+            let mut bytes = Vec::new();
+            write_integer(&mut bytes, operation.type_tag, 0);
+            for &(field_tag, value) in fields {
+                value.inspect(|value| write_bytes(&mut bytes, field_tag, value));
+            }
+            bytes
+        };
+        match operation.action {
+            Action::SetPolicy(Policy::SetItem { item, row, .. }) if !row.starts_catalogue => {
+                let old_row: ItemRow<'_> = self.executor.find_record(Table::Item, &[item])?;
+                old_row.name.or(old_row.unit).or(old_row.barcode)?;
+                let mut bytes = encode_fields(&[
+                    (tag::ITEM, Some(item)),
+                    (tag::TITLE, old_row.name),
+                    (tag::UNIT, old_row.unit),
+                    (tag::BARCODE, old_row.barcode),
+                ]);
+                write_integer(&mut bytes, tag::BOOLEAN, row.is_protected.into());
+                Some(bytes)
+            }
+            Action::SetPolicy(Policy::SetSite(site, row)) if row.name.is_none() => {
+                let old_row: SiteRow<'_> = self.executor.find_record(Table::Site, &[site])?;
+                Some(encode_fields(&[
+                    (tag::SITE, Some(site)),
+                    (tag::TITLE, Some(old_row.name?)),
+                    (tag::MEMBER, Some(row.escrow_owner?)),
+                ]))
+            }
+            _ => None,
+        }
+    }
+
+    /// Refuses a limited member's first date of a lot that only other sites have, since it cannot have read the label.
+    fn check_lot_sites(&mut self, item: &[u8], lot: &[u8]) -> Result<(), ViewError> {
+        let Some(sites) = self.executor.find_site_limit().sites else {
+            return Ok(());
+        };
+        let own_sites = Vec::from_iter(sites.iter().map(<[u8]>::to_vec));
+        let is_own_row = |key: StockKey<'_>| {
+            (key.item, key.lot) == (item, lot) && own_sites.iter().any(|site| site == key.site)
+        };
+        let has_own_row = own_sites.iter().any(|site| {
+            let slot = self.executor.resolve_row(Table::Stock, &[site, item, lot]);
+            self.executor.transaction.get(slot).is_some()
+        });
+        let names_own_row = |operation: &Operation<'_>| match &operation.action {
+            Action::Move(movement) => movement.postings().any(|posting| is_own_row(posting.key)),
+            Action::Count(count) => is_own_row(count.stock),
+            _ => false,
+        };
+        let row: Option<LotRow> = self.executor.find_record(Table::Lot, &[item, lot]);
+        if has_own_row
+            || row.is_some_and(|row| row.expires_on.is_some())
+            || (decode_operations(self.bytes).unwrap_or_default().iter()).any(names_own_row)
+        {
+            return Ok(());
+        }
+        for site in &crate::escrow::list_stock_sites(self.view.latest)? {
+            let key = StockKey { site, item, lot };
+            if self.executor.find_stock(key).quantity() > 0 {
+                self.executor.reject(SITE_NOT_ALLOWED, || {
+                    format!(
+                        "this member's sites do not have the lot, and the date would apply to {}; record the lot's receipt first, or ask an admin",
+                        describe_stock(key)
+                    )
+                });
+                break;
+            }
+        }
+        Ok(())
+    }
+
     /// Records the protection that an acknowledgement means.
     pub(super) fn observe_statement(
         &mut self,
@@ -99,6 +190,9 @@ impl Preparer<'_> {
                 let row: LotRow =
                     (self.executor.find_record(Table::Lot, &[item, lot])).unwrap_or_default();
                 observed.counter = Some(LotRow::encode_observed_date(row.expires_on));
+            }
+            Policy::SetLot { item, lot, .. } if !self.executor.context.writer.is_admin => {
+                self.check_lot_sites(item, lot)?
             }
             Policy::ReleaseHold(name) if has_rules_6 => {
                 let slot = self.executor.resolve_row(Table::Hold, &[name]);

@@ -168,23 +168,35 @@ impl Executor<'_> {
         let writer = self.writer();
         let is_successor = (self.find_record::<SiteRow<'_>>(Table::Site, &[key.site]))
             .is_some_and(|site| site.escrow_owner == Some(writer));
-        let is_limited = self.find_site_limit().sites.is_some();
         let owner = quote_name(self.find_escrow(key.site).map_or(b"", |row| row.owner));
         let needs_recount =
             self.mode == super::Mode::Precheck && self.find_stock(key).needs_recount();
         let is_backdated = self.mode == super::Mode::Precheck && self.is_backdated(key);
+        let share_advice = self.take_share_advice(key);
         self.reject(NOT_OWNER, || {
-            let advice = match is_successor {
-                _ if is_backdated => "the other holders may not know the lot's date; let an admin confirm it with `lot.set`".into(),
-                _ if needs_recount => "no share is refilled while its quantity is in doubt; count it with `stock.count`".into(),
-                true => format!("wait until the previous escrow owner {owner} has reconnected or is removed"),
-                false if is_limited => format!("ask the site's escrow owner {owner}"),
-                false => format!("retry after synchronizing, ask the site's escrow owner {owner}, or an admin for `member.set_sites`, which ensures a share"),
+            let advice = match share_advice {
+                _ if is_backdated => "the other holders may not know the lot's date; let an admin confirm it with `lot.set`, or set `override_escrow`".into(),
+                _ if needs_recount => "no share is refilled while its quantity is in doubt; count it with `stock.count`, or set `override_escrow`".into(),
+                _ if is_successor => format!("wait until the previous escrow owner {owner} has reconnected or is removed, or set `override_escrow`"),
+                Some(advice) => advice,
+                None => format!("issue it on the node of the escrow owner {owner}, or set `override_escrow`"),
             };
             format!(
-                "{} is protected, and this member's share lacks {quantity}; {advice}, or set `override_escrow`",
+                "{} is protected, and this member's share lacks {quantity}; {advice}",
                 describe_stock(key)
             )
         });
+    }
+
+    /// Returns the precheck's description of who has the rest of `key`.
+    #[cold]
+    pub(super) fn take_share_advice(&mut self, key: StockKey<'_>) -> Option<String> {
+        self.share_advice.first()?;
+        let key = Table::Stock.encode_key(&key.names());
+        let index = self
+            .share_advice
+            .iter()
+            .position(|advice| advice.0 == key)?;
+        Some(self.share_advice.remove(index).1)
     }
 }

@@ -109,6 +109,8 @@ pub struct Executor<'a> {
     /// The index of the operation that gave `reason`.
     failed_index: usize,
     message: String,
+    /// For the precheck, the key of each protected row whose claim exceeds the writer's share, and who has the rest.
+    pub(crate) share_advice: Vec<(Vec<u8>, String)>,
     /// While the precheck checks an outflow of a completed movement, the key of its row. Otherwise it is empty.
     checked_outflow: Vec<u8>,
     /// The `operation_index` and `checked_outflow` of each refusal, if the first is that of such an outflow.
@@ -151,6 +153,7 @@ impl<'a> Executor<'a> {
             reason: None,
             failed_index: 0,
             message: String::new(),
+            share_advice: Vec::new(),
             checked_outflow: Vec::new(),
             refused_lines: Default::default(),
         }

@@ -272,11 +272,14 @@ impl Executor<'_> {
     ) {
         let (available, reserved) = (row.unreserved_quantity(), row.reserved);
         if quantity > available {
+            let advice = self.take_share_advice(key);
             self.reject(INSUFFICIENT_STOCK, move || {
-                let reserved = if reserved > 0 {
-                    format!(", and {reserved} reserved")
-                } else {
-                    String::new()
+                let reserved = match (reserved, advice) {
+                    (0, _) => String::new(),
+                    (_, None) => format!(", and {reserved} reserved"),
+                    (_, Some(advice)) => {
+                        format!(", and {reserved} reserved; it is protected, and {advice}")
+                    }
                 };
                 format!(
                     "it takes {quantity} of {}, which has {available} available{reserved}",

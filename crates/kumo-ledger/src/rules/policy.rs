@@ -277,7 +277,7 @@ impl Executor<'_> {
     }
 
     /// Returns the limit of the writer's key.
-    pub(super) fn find_site_limit(&mut self) -> SiteLimit<'_> {
+    pub(crate) fn find_site_limit(&mut self) -> SiteLimit<'_> {
         let slot = self.resolve_row(Table::MemberSites, &[self.writer()]);
         SiteLimits(self.transaction.get(slot)).find_limit(compute_key_id(&self.context.writer.key))
     }

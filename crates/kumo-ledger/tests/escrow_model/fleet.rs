@@ -9,8 +9,8 @@ use kumo_ledger::{Ledger, format_operation, parse_operation};
 use kumo_log::{EntryId, Keypair, LogId};
 use kumo_view::reference::Replay;
 use kumo_view::{
-    Application, Context, OrderedOperation, Outcome, Periods, RowVisitor, Rows, ViewError, Writer,
-    WriterView,
+    Application, Context, OrderedOperation, Outcome, Periods, PlanCache, PlanInput, RowVisitor,
+    Rows, Shortage, ViewError, Writer, WriterView,
 };
 use serde_json::Value;
 
@@ -92,6 +92,11 @@ pub struct Fleet {
     pub disks: [Disk; NODE_COUNT],
     /// What each node's planner adds to the time.
     pub clock_errors_ms: [i64; NODE_COUNT],
+    pub site_settings: [Option<&'static str>; NODE_COUNT],
+    /// The operation whose shortages each node lists at its next plan.
+    pub waiting_operations: [Option<Value>; NODE_COUNT],
+    pub shortages: [Vec<Shortage>; NODE_COUNT],
+    caches: [PlanCache; NODE_COUNT],
     /// The state after each number of checkpoints.
     pub checkpoints: Vec<Rc<State>>,
     pub trace: Vec<String>,
@@ -159,6 +164,12 @@ impl Fleet {
             entries: Vec::new(),
             disks: Default::default(),
             clock_errors_ms: [0; _],
+            site_settings: std::array::from_fn(|node| {
+                (node == UNLIMITED_DEVICE).then_some("south")
+            }),
+            waiting_operations: Default::default(),
+            shortages: Default::default(),
+            caches: Default::default(),
             checkpoints: vec![Rc::new(genesis)],
             trace: Vec::new(),
             restrictions: Default::default(),
@@ -352,9 +363,40 @@ impl Fleet {
         let now_ms = self.get_time_ms() + self.clock_errors_ms[node];
         let plan =
             Ledger.plan_automatic_writes(&rows, &view.membership, &writer, role_start, now_ms);
-        let site = (node == UNLIMITED_DEVICE).then_some("south");
+        let site = self.site_settings[node];
         let requests = Ledger.plan_requests(&view.rows, &view.membership, &writer, site, &[]);
-        for operation in [plan.unwrap(), requests.unwrap()].concat() {
+        for operation in [requests.unwrap(), plan.unwrap()].concat() {
+            self.write_bytes(node, &operation);
+        }
+        self.run_incremental_planner(node);
+    }
+
+    /// Saves the entries of the incremental plan of `node`, which has its [`Self::waiting_operations`].
+    pub fn run_incremental_planner(&mut self, node: usize) {
+        let view = self.read_view(node);
+        let writer = self.build_writer(node, &view);
+        if self.disks[node].is_suspended || writer.is_revoked {
+            return;
+        }
+        let input = PlanInput {
+            rows: &ViewRows {
+                latest: &view.rows,
+                confirmed: &self.checkpoints[self.disks[node].checkpoint_count].rows,
+            },
+            membership: &view.membership,
+            writer: &writer,
+            writer_role_start: self.get_role_start(node, &view),
+            now_ms: self.get_time_ms() + self.clock_errors_ms[node],
+            site: self.site_settings[node],
+        };
+        self.restrictions[node] = Ledger.list_restrictions(&view.rows).unwrap();
+        if let Some(operation) = self.waiting_operations[node].take() {
+            let operation = parse_operation(operation.to_string().as_bytes()).unwrap();
+            self.shortages[node] = Ledger.list_shortages(&input, &[operation]).unwrap();
+        }
+        let plan =
+            Ledger.plan_incremental_writes(&input, &self.shortages[node], &mut self.caches[node]);
+        for operation in plan.unwrap() {
             self.write_bytes(node, &operation);
         }
     }
@@ -468,6 +510,7 @@ impl Fleet {
     pub fn restore_disk(&mut self, node: usize, backup: Disk) {
         self.trace
             .push(format!("node {node} is restored to {:?}", backup.entries));
+        self.caches[node].clear();
         self.disks[node] = Disk {
             is_suspended: true,
             ..backup

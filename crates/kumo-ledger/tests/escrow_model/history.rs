@@ -14,6 +14,8 @@ use crate::fleet::{
 use crate::shelves::{ITEM, ROWS, Shelves, build_operation, list_named_reservations};
 
 const STEP_COUNT: usize = 90;
+/// A demand, its repetition, the releases, the grant and its arrival take one round each at most.
+const DEMAND_ROUND_COUNT: usize = 5;
 const DAY_MS: i64 = 86_400_000;
 const NORTH_DEVICES: [usize; 4] = [2, 3, REPLACED_DEVICE, SPARE_DEVICE];
 /// With at least this quantity on its shelf, each device of a site must have a part.
@@ -47,20 +49,26 @@ enum Action {
     Replace,
     FailJoin,
     Raise,
+    Demand,
+    Withdraw,
+    JoinLan,
+    ToggleLan,
 }
 
 #[rustfmt::skip]
-const COMMON_ACTIONS: [(Action, u32); 13] = [
+const COMMON_ACTIONS: [(Action, u32); 16] = [
     (Action::Send, 22), (Action::Connect, 12), (Action::Synchronize, 4), (Action::Confirm, 3), (Action::Plan, 20),
     (Action::Receive, 6), (Action::Issue, 15), (Action::Count, 8), (Action::Reserve, 2), (Action::Release, 2),
-    (Action::Decide, 4), (Action::BackUp, 2), (Action::Raise, 4),
+    (Action::Decide, 4), (Action::BackUp, 2), (Action::Raise, 4), (Action::Demand, 5), (Action::Withdraw, 2),
+    (Action::JoinLan, 3),
 ];
 /// Each history has about a third of these.
 #[rustfmt::skip]
-const OPTIONAL_ACTIONS: [(Action, u32); 13] = [
+const OPTIONAL_ACTIONS: [(Action, u32); 14] = [
     (Action::Mistype, 3), (Action::Steal, 2), (Action::Override, 2), (Action::Dispatch, 4), (Action::ToggleHold, 4),
     (Action::SetOwner, 3), (Action::ToggleSite, 3), (Action::ToggleRole, 2), (Action::Restore, 3),
     (Action::ToggleClock, 2), (Action::StartPeriod, 1), (Action::Replace, 2), (Action::FailJoin, 1),
+    (Action::ToggleLan, 2),
 ];
 
 /// A receipt that records `error` more than `quantity`.
@@ -75,6 +83,7 @@ struct MistypedReceipt {
 pub struct History {
     pub fleet: Fleet,
     shelves: Shelves,
+    has_rules_6: bool,
     has_idle_members: bool,
     random: ChaCha8Rng,
     backups: [Disk; NODE_COUNT],
@@ -108,6 +117,7 @@ impl History {
         let (has_late_raise, has_late_protection) = (variant == 0, variant == 1 && has_rules_6);
         let has_idle_members = has_rules_6 && random.random_bool(0.1);
         let mut history = Self {
+            has_rules_6,
             has_idle_members,
             fleet: Fleet::new(FIRST_PERIOD_RULES_VERSION, has_idle_members),
             shelves: Shelves::default(),
@@ -121,6 +131,11 @@ impl History {
             raise_count: 0,
             pending_protection: None,
         };
+        if history.random.random_bool(0.7) {
+            for node in NORTH_DEVICES {
+                history.fleet.site_settings[node] = Some("north");
+            }
+        }
         let admin = history.random.random_range(0..HUB_COUNT);
         let expires_on =
             kumo_schema::format_date((history.fleet.get_time_ms() / DAY_MS + 100) as u64);
@@ -211,6 +226,9 @@ impl History {
         self.fleet.run_until_idle()?;
         self.check_spenders()?;
         self.end_restrictions()?;
+        if self.has_rules_6 {
+            self.check_demand()?;
+        }
         self.spend_shelves()
     }
 
@@ -456,6 +474,42 @@ impl History {
         }
     }
 
+    /// Lets `nodes` exchange their entries and plan, without a hub.
+    fn run_lan_round(&mut self, nodes: &[usize]) {
+        for &node in nodes {
+            for &peer in nodes {
+                self.fleet.send_entries(peer, node, usize::MAX);
+            }
+            self.fleet.run_incremental_planner(node);
+        }
+    }
+
+    /// Fails unless one device of `north` can get its first shelf from the other writers.
+    fn check_demand(&mut self) -> Result<(), String> {
+        let (writers, quantity) = (self.fleet.list_writers(), self.shelves.quantities[0]);
+        let devices = Vec::from_iter(
+            NORTH_DEVICES
+                .into_iter()
+                .filter(|node| writers.contains(node)),
+        );
+        let Some(&node) = devices.choose(&mut self.random).filter(|_| quantity > 0) else {
+            return Ok(());
+        };
+        self.fleet.run_until_idle()?;
+        self.fleet.waiting_operations[node] =
+            Some(build_operation("issue", 0, json!({"quantity": quantity})));
+        (0..DEMAND_ROUND_COUNT).for_each(|_| self.run_lan_round(&writers));
+        self.check_spenders()?;
+        let outflows = (self.shelves).list_accepted_outflows(&mut self.fleet, node, 0);
+        self.fleet.shortages[node].clear();
+        match outflows == [(None, quantity)] {
+            true => Ok(()),
+            false => Err(format!(
+                "node {node} demands {quantity}, and gets {outflows:?}"
+            )),
+        }
+    }
+
     fn run_action(&mut self, action: Action) {
         let [node, peer] = [(); 2].map(|()| self.random.random_range(0..NODE_COUNT));
         let (admin, follower) = (
@@ -485,6 +539,21 @@ impl History {
             }
             Action::FailJoin => self.fleet.start_join(admin, SPARE_DEVICE, &limit),
             Action::Raise => self.raise_rules(),
+            Action::Demand => {
+                let issue = build_operation("issue", row, json!({"quantity": 2 * quantity}));
+                self.fleet.waiting_operations[node] = Some(issue);
+                self.fleet.run_incremental_planner(node);
+            }
+            Action::Withdraw => self.fleet.shortages[node].clear(),
+            Action::JoinLan => {
+                let nodes = NORTH_DEVICES.map(|device| if device == peer { node } else { device });
+                (0..=quantity % 3).for_each(|_| self.run_lan_round(&nodes));
+            }
+            Action::ToggleLan => {
+                let setting =
+                    &mut self.fleet.site_settings[NORTH_DEVICES[peer % NORTH_DEVICES.len()]];
+                *setting = Some(site);
+            }
             Action::Send => {
                 let tail_length = *[usize::MAX, usize::MAX, 1, 2, 4]
                     .choose(&mut self.random)
@@ -555,6 +624,8 @@ impl History {
     /// Ends all that may rightly keep stock from being issued, and counts each row.
     fn end_restrictions(&mut self) -> Result<(), String> {
         self.fleet.clock_errors_ms = [0; _];
+        self.fleet.shortages = Default::default();
+        self.fleet.waiting_operations = Default::default();
         self.write_policy(LEADER, json!({"type": "lot.release", "hold": "recall"}));
         for node in NORTH_DEVICES {
             self.set_site(LEADER, node, "north");

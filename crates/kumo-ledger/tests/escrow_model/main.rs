@@ -2,7 +2,7 @@
 //!
 //! - After every step, all members together can take at most what a shelf has, apart from events that one has not received.
 //! - Connected nodes stop writing, whatever their clocks show.
-//! - After a count, the members of a site can issue its whole shelf, and each has a part.
+//! - After a count, one device can get a whole shelf on demand. The members of a site can issue it together, and each has a part.
 //!
 //! `KUMO_ESCROW_SEEDS=100..5000` selects other histories. The model has no reconciler, and never ends the protection.
 

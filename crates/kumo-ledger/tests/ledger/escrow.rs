@@ -1,6 +1,8 @@
 //! The owner of protected stock, and overrides.
 
-use kumo_ledger::rows::{RecountCauses, StockKey, format_share_name};
+use kumo_ledger::rows::{
+    ItemRow, RecountCauses, StockKey, Table, decode_record, format_share_name,
+};
 use serde_json::json;
 
 use crate::fixture::*;
@@ -158,4 +160,88 @@ fn takeover_is_rejected_after_the_owner_has_renewed_its_row() {
     view.start_periods(1);
     assert_eq!(view.transfer_escrow("bo", ["bo", "bo"]), APPLIED);
     assert_eq!(view.transfer_escrow("admin", ["bo", "ana"]), "not_owner");
+}
+
+#[test]
+fn client_cannot_use_the_note_of_an_automatic_entry() {
+    for (operation, note) in [
+        (
+            json!({"type": "item.set", "item": "rice", "name": "Rice"}),
+            "automatic acknowledgement of the protection; it changes no item",
+        ),
+        (
+            json!({"type": "member.set_sites", "member": "bo", "sites": ["north"]}),
+            "automatic request for the shares of these sites; it sets no limit",
+        ),
+        (
+            json!({"type": "stock.release", "reservation": "r"}),
+            "automatic release of an unusable share",
+        ),
+    ] {
+        let operation = merge_objects(operation, json!({"note": note}));
+        let escaped_json = operation
+            .to_string()
+            .replace("automatic", "\\u0061utomatic");
+        for json in [build_batch([operation]).to_string(), escaped_json] {
+            let error = kumo_ledger::parse_operation(json.as_bytes()).unwrap_err();
+            assert!(error.to_string().contains("note"), "{error}");
+            kumo_ledger::parse_recorded_operation(json.as_bytes()).unwrap();
+        }
+    }
+}
+
+#[test]
+fn change_of_only_the_protection_or_the_owner_keeps_the_catalogue_fields() {
+    let mut view = View::new();
+    let item = json!({"type": "item.set", "item": "rice"});
+    let site = json!({"type": "site.set", "site": "north"});
+    let fields = json!({"name": "Rice", "unit": "bag", "barcode": "B-17"});
+    view.write(
+        "admin",
+        merge_objects(site.clone(), json!({"name": "North"})),
+    );
+    view.write("admin", merge_objects(site, json!({"escrow_owner": "ana"})));
+    let site = kumo_ledger::query::get_site(&view.replay, "north").unwrap();
+    assert_eq!(site.unwrap().name.as_deref(), Some("North"));
+
+    let build_protection =
+        |is_protected| merge_objects(item.clone(), json!({"protected": is_protected}));
+    let batch = build_batch([merge_objects(item.clone(), fields), build_protection(true)]);
+    for (operation, is_protected) in [(batch, true), (build_protection(false), false)] {
+        view.write("admin", operation);
+        let row: ItemRow<'_> =
+            decode_record(view.get_value(Table::Item, &["rice"]).unwrap()).unwrap();
+        assert_eq!(
+            (row.is_protected, [row.name, row.unit, row.barcode]),
+            (
+                is_protected,
+                ["Rice", "bag", "B-17"].map(|text| Some(text.as_bytes()))
+            )
+        );
+    }
+}
+
+#[test]
+fn claim_of_the_owner_applies_after_a_concurrent_count_that_includes_it() {
+    let move_fields = json!({"type": "stock.move", "from": "north", "to": "south", "item": "rice", "quantity": 8});
+    for claim in [build_issue(8), move_fields, build_handoff("offer", "h", 8)] {
+        let mut view = protect_rice(10);
+        view.set_escrow_owner("bo");
+        let claim = view.write_offline("bo", claim);
+        view.write("ana", build_count(2));
+        assert_eq!(view.merge(&claim), APPLIED);
+        assert!(
+            view.get_state("north")
+                .1
+                .contains(RecountCauses::CONCURRENT)
+        );
+    }
+}
+
+/// Unlike a draw on a reservation, it is rejected if its writer loses the site.
+#[test]
+fn issue_of_the_owner_is_not_guaranteed() {
+    let mut view = protect_rice(10);
+    view.set_escrow_owner("bo");
+    assert!(!view.is_guaranteed(&view.write_offline("bo", build_issue(8))));
 }

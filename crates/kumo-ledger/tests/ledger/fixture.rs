@@ -11,8 +11,8 @@ use kumo_ledger::{
 use kumo_log::{EntryId, LogId, PublicKey};
 use kumo_view::reference::Replay;
 use kumo_view::{
-    Application, Conflict, Context, OrderedOperation, Periods, Raise, Refusal, RequestPart, Writer,
-    WriterView,
+    Application, Conflict, Context, EntryVisitor, OrderedEntry, OrderedOperation, Periods, Raise,
+    Refusal, RequestPart, RowVisitor, Rows, ViewError, Writer, WriterView,
 };
 use serde_json::{Value, json};
 
@@ -57,6 +57,8 @@ pub struct View {
     pub membership: Membership,
     confirmed: Replay<'static>,
     history: BTreeMap<EntryId, OrderedOperation>,
+    /// The entries in their order, with the checkpoint count at each position.
+    order: Vec<(EntryId, u64)>,
     rules_version: u32,
     /// The checkpoint count at which the current rules start: 0, or 1 after a raise.
     rules_start: u64,
@@ -86,6 +88,7 @@ impl View {
             revoked_writer: None,
             membership: Membership::default(),
             history: BTreeMap::new(),
+            order: Vec::new(),
             rules_version,
             rules_start: (rules_version < kumo_ledger::FIRST_PERIOD_RULES_VERSION).into(),
             checkpoint_count: 0,
@@ -144,7 +147,7 @@ impl View {
             restrictions: &[],
             writer_role_start: self.writer_role_start,
             has_unconfirmed_clock: false,
-            latest: &self.replay,
+            latest: self,
             confirmed: &self.confirmed,
             read_operation: &|id| Ok(self.history.get(&id).cloned()),
         };
@@ -241,6 +244,7 @@ impl View {
         let outcome =
             self.replay
                 .apply_operation(&context, &signed.bytes, signed.is_applied_by_writer);
+        self.order.push((signed.id, self.checkpoint_count));
         self.history.insert(
             signed.id,
             OrderedOperation {
@@ -344,7 +348,7 @@ impl View {
             for name in names {
                 let writer = self.build_writer(name);
                 let plan = Ledger.plan_automatic_writes(
-                    &self.replay,
+                    self,
                     &self.membership,
                     &writer,
                     self.writer_role_start,
@@ -451,6 +455,52 @@ impl View {
             .map(|key| char::from(key[0]))
             .filter(char::is_ascii)
             .collect()
+    }
+}
+
+impl Rows for View {
+    fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>, ViewError> {
+        self.replay.get(key)
+    }
+
+    fn scan(
+        &self,
+        start: &[u8],
+        end: Option<&[u8]>,
+        visit: &mut RowVisitor<'_>,
+    ) -> Result<(), ViewError> {
+        self.replay.scan(start, end, visit)
+    }
+
+    fn find_rules_version(&self) -> Option<u32> {
+        self.replay.find_rules_version()
+    }
+
+    fn visit_recent_entries(
+        &self,
+        checkpoint_count: u64,
+        _: u64,
+        visit: &mut EntryVisitor<'_>,
+    ) -> Result<bool, ViewError> {
+        for (position, &(id, checkpoint_index)) in (0..).zip(&self.order) {
+            let operation = &self.history[&id];
+            if checkpoint_index >= checkpoint_count {
+                visit(&OrderedEntry {
+                    position,
+                    checkpoint_index,
+                    rules_version: self.rules_version,
+                    id,
+                    writer: operation.writer,
+                    outcome: operation.outcome,
+                    timestamp_ms: operation.timestamp_ms,
+                    checkpoint_count: operation.checkpoint_count,
+                    operation: &operation.bytes,
+                    is_applied_by_writer: true,
+                    request: None,
+                })?;
+            }
+        }
+        Ok(true)
     }
 }
 

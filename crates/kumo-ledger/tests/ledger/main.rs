@@ -22,6 +22,7 @@ mod share_holders;
 mod shipment_codes;
 mod shipments;
 mod short_receipts;
+mod site_escrow;
 mod site_limits;
 mod spenders;
 mod stock;

@@ -1,6 +1,7 @@
 //! Which devices get shares, and when.
 
 use kumo_chain::{Change, Member, Role};
+use kumo_ledger::rows::Table;
 use kumo_ledger::{Ledger, parse_operation};
 use kumo_view::Application;
 use serde_json::{Value, json};
@@ -194,6 +195,7 @@ fn restored_holder_flags_the_row_of_its_named_reservation_once() {
     let mut view = View::new();
     view.enrol_device("bo", 1);
     view.write("admin", build_protection(true));
+    view.run_planners(&["bo"]);
     view = view.with_stock(10);
     view.start_periods(1);
     view.write(
@@ -446,4 +448,41 @@ fn protection_does_not_wait_for_a_member_that_was_enrolled_after_its_confirmatio
         view.run_planners(&["admin", "ana"]);
         view.write("ana", build_issue(1));
     }
+}
+
+#[test]
+fn protection_waits_for_a_device_whose_stock_its_writer_had_not_seen() {
+    for site in [Some("north"), None] {
+        let mut view = View::new();
+        view.join_device("ana", 1, site);
+        view.join_device("bo", 2, site);
+        let mut offline_view = view.clone();
+        let receipt = offline_view.write("bo", build_stock("receive", json!({"quantity": 100})));
+        view.write("admin", build_protection(true));
+        assert_eq!(view.merge(&receipt), APPLIED);
+        view.run_planners(&["admin", "ana"]);
+        for writer in ["admin", "ana"] {
+            let message = view.assert_refused(writer, build_issue(1), "not_owner");
+            assert!(message.contains("`bo`"), "{message}");
+        }
+        assert_eq!(
+            view.merge(&offline_view.write("bo", build_issue(40))),
+            APPLIED
+        );
+        view.run_planners(&["admin", "ana", "bo"]);
+        view.write("ana", build_issue(20));
+    }
+}
+
+#[test]
+fn protection_waits_for_a_device_that_knows_a_collected_row() {
+    let mut view = build_camp();
+    view.write("ana", build_issue(100));
+    view.start_periods(2);
+    assert_eq!(view.get_value(Table::Stock, &["north", "rice", ""]), None);
+    view.write("admin", build_protection(true));
+    view.write("admin", build_stock("receive", json!({"quantity": 100})));
+    view.run_planners(&["admin", "ana"]);
+    let message = view.assert_refused("ana", build_issue(1), "not_owner");
+    assert!(message.contains("`bo`"), "{message}");
 }

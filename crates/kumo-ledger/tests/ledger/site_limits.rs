@@ -1,7 +1,9 @@
 //! A site limit belongs to a key, and the escrow of a site to a member that may use it.
 
+use kumo_ledger::Ledger;
 use kumo_ledger::query::{PageRequest, list_site_rights};
 use kumo_ledger::rows::RecountCauses;
+use kumo_view::Application;
 use serde_json::{Value, json};
 
 use crate::fixture::*;
@@ -128,6 +130,7 @@ fn issue_of_a_removed_key_flags_its_row_whatever_sites_its_name_has() {
 fn correction_of_a_removed_keys_issue_draws_on_no_share_of_its_namesake() {
     let mut view = build_protected_view();
     view.join_device("bo", 1, Some("north"));
+    view.run_planners(&["bo"]);
     let issue = view.write_offline(
         "bo",
         build_stock("issue", json!({"quantity": 30, "override_escrow": true})),
@@ -204,4 +207,36 @@ fn new_key_gets_no_replaced_limit_of_its_name() {
     view.write("admin", build_limit("bo", "south"));
     view.enrol_device("bo", 2);
     assert_site(&view, None);
+}
+
+#[test]
+fn limited_member_dates_no_lot_that_only_other_sites_have() {
+    let mut view = View::new();
+    view.join_device("bo", 2, Some("south"));
+    let build_expiry =
+        |lot| json!({"type": "lot.set", "item": "rice", "lot": lot, "expires_on": "2020-01-31"});
+    let build_receipt =
+        |site| build_stock("receive", json!({"site": site, "lot": "A", "quantity": 5}));
+    view.write("admin", build_receipt("north"));
+    let message = view.assert_refused("bo", build_expiry("A"), "site_not_allowed");
+    assert!(message.contains("`north`"), "{message}");
+    let (signed, writer) = (
+        view.clone().force("bo", build_expiry("A")).0,
+        view.build_writer("bo"),
+    );
+    let outcome = kumo_view::Outcome::Applied;
+    assert!(
+        Ledger
+            .requires_precheck(&signed.bytes, outcome, &writer, &view.replay, &[])
+            .unwrap()
+    );
+
+    view.write_offline("bo", build_expiry("B"));
+    view.write_offline("ana", build_expiry("A"));
+    view.write_offline(
+        "bo",
+        build_batch([build_expiry("A"), build_receipt("south")]),
+    );
+    view.write("bo", build_receipt("south"));
+    view.write("bo", build_expiry("A"));
 }

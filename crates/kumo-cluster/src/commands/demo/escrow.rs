@@ -7,7 +7,7 @@ use serde::Serialize;
 use serde_json::{Value, json};
 
 use super::{Demo, Issue, SITES};
-use crate::client::{ClientError, Page, Receipt, repeat_until};
+use crate::client::{ClientError, MAX_PAGE_SIZE, Page, Receipt, repeat_until};
 
 const SHARE_QUANTITY: usize = 4;
 /// A share that keeps half of its quantity is not refilled.
@@ -24,38 +24,62 @@ fn build_issue(quantity: usize) -> Value {
     json!({"type": "stock.issue", "site": "depot", "item": "insulin", "quantity": quantity})
 }
 
+fn is_automatic(operation: &Value) -> bool {
+    let has_prefix = |field: &str, prefix| {
+        (operation[field].as_str()).is_some_and(|text| text.starts_with(prefix))
+    };
+    has_prefix("note", "automatic ")
+        || has_prefix("reservation", kumo_ledger::rows::SHARE_PREFIX)
+        || operation["type"] == "escrow.transfer"
+}
+
 impl Demo {
-    /// Protects the depot's insulin, and waits until every node has the confirmed shares.
-    pub(super) async fn protect_insulin(&self) -> anyhow::Result<()> {
+    /// Protects the depot's insulin, and waits until every node has the confirmed shares. Returns the protection's position.
+    pub(super) async fn protect_insulin(&self) -> anyhow::Result<u64> {
         let admin = self.cluster.get_client(0);
         let start = admin.get_digest().await?.confirmed_length;
-        // The protection precedes the delivery, so no device must acknowledge it.
         self.write(
             0,
             &json!({"type": "item.set", "item": "insulin", "protected": true}),
         )
         .await?;
         self.write(0, &json!({"type": "stock.receive", "site": "depot", "item": "insulin", "quantity": TOTAL_QUANTITY})).await?;
-        let list_shares = || async {
-            let mut page: Page<Value> = admin.get_json(format!("/v1/history?from={start}")).await?;
-            page.items
-                .retain(|item| item["operation"]["type"] == "stock.reserve");
-            Ok(page.items)
+        let is_complete = |items: &Vec<Value>| {
+            let iter_writers = |operation_type: &'static str| {
+                (items.iter())
+                    .filter(move |item| item["operation"]["type"] == operation_type)
+                    .map(|item| &item["writer"])
+            };
+            let has_acknowledged = |node: usize| {
+                iter_writers("item.set").any(|name| *name == self.cluster.get_nodes()[node].name)
+            };
+            iter_writers("stock.reserve").count() == HOLDER_COUNT
+                && self.cluster.list_nodes().skip(1).all(has_acknowledged)
         };
-        // No client has a receipt of these, and the verifier accepts only recorded operations.
-        for mut item in repeat_until(list_shares, |items| items.len() == HOLDER_COUNT).await? {
-            item["operation"]
-                .as_object_mut()
-                .map(|fields| fields.remove("observed_period"));
+        repeat_until(|| self.list_automatic_entries(start), is_complete).await?;
+        self.cluster
+            .wait_for_confirmed_length(self.cluster.list_nodes(), admin.get_digest().await?.length)
+            .await?;
+        Ok(start)
+    }
+
+    async fn list_automatic_entries(&self, start: u64) -> Result<Vec<Value>, ClientError> {
+        let path = format!("/v1/history?from={start}&limit={MAX_PAGE_SIZE}");
+        let mut page: Page<Value> = self.cluster.get_client(0).get_json(path).await?;
+        page.items.retain(|item| is_automatic(&item["operation"]));
+        Ok(page.items)
+    }
+
+    /// No client has a receipt of the automatic entries from `start` on, and the verifier accepts only recorded operations.
+    pub(super) async fn record_automatic_entries(&self, start: u64) -> anyhow::Result<()> {
+        for item in self.list_automatic_entries(start).await? {
             self.saved.record(
-                admin.get_name(),
+                item["writer"].as_str().unwrap_or_default(),
                 item["id"].as_str().unwrap_or_default(),
                 &item["operation"].to_string(),
             )?;
         }
-        self.cluster
-            .wait_for_confirmed_length(self.cluster.list_nodes(), admin.get_digest().await?.length)
-            .await
+        Ok(())
     }
 
     /// Checks that the offline `node` cannot issue all insulin, and draws on its share.

@@ -1,0 +1,270 @@
+//! Moves shares to a member whose write needs more than its own.
+//!
+//! 1. That member states a **demand** for the row.
+//! 2. The owner reserves what is unreserved for it. If that is too little, the owner repeats the demand.
+//! 3. Each holder that sees the repetition returns what is missing, and the owner reserves that too.
+//!
+//! So only a holder reduces its share, and none does while the owner is out of reach. Any movement of the row ends its
+//! demands, and so does their withdrawal. The row is then divided equally again.
+
+use std::collections::BTreeMap;
+
+use kumo_view::{Shortage, ViewError};
+
+use super::{Planner, scan_prefix};
+use crate::names::clean_name;
+use crate::operation::{Action, decode_operations};
+use crate::rows::{StockKey, StockRow, Table, decode_key};
+
+/// Keeps a request within the limit of a list's length.
+const MAX_DEMAND_COUNT: usize = 200;
+
+#[derive(Clone, Hash, PartialEq)]
+pub(super) struct Demand {
+    /// The site, item and lot.
+    pub names: [Vec<u8>; 3],
+    /// Exceeds that of each open demand of the row that its writer saw. Only the greatest is served, so a demand whose
+    /// writer has gone offline blocks no other.
+    pub sequence_number: u64,
+    /// The [instance](StockRow::compute_instance) of the row for which the demand is open.
+    pub instance: u64,
+    /// The share that its writer needs, or 0 in the owner's repetition.
+    pub quantity: u64,
+}
+
+impl Demand {
+    fn get_stock(&self) -> StockKey<'_> {
+        build_stock_key(&self.names)
+    }
+}
+
+fn build_stock_key([site, item, lot]: &[Vec<u8>; 3]) -> StockKey<'_> {
+    StockKey { site, item, lot }
+}
+
+impl<'a> Planner<'a> {
+    /// Returns the open demands and repetitions of `row`, with their writers.
+    fn iter_row_demands(
+        &self,
+        stock: StockKey<'_>,
+        row: &StockRow,
+    ) -> impl Iterator<Item = (&'a str, &'a Demand)> {
+        let demands = self.policies.demands.get(stock.site).into_iter().flatten();
+        demands
+            .filter(move |(_, demand)| {
+                demand.get_stock() == stock && demand.instance == row.compute_instance()
+            })
+            .map(|(member, demand)| (member.as_str(), demand))
+    }
+
+    /// Returns the demand of `row` that is served, with its writer.
+    pub(super) fn find_demand(
+        &self,
+        stock: StockKey<'_>,
+        row: &StockRow,
+    ) -> Option<(&'a str, &'a Demand)> {
+        (self.iter_row_demands(stock, row))
+            .filter(|(member, demand)| {
+                demand.quantity > 0 && row.deficit() == 0 && self.can_draw(member, stock.site)
+            })
+            .max_by_key(|&(member, demand)| (demand.sequence_number, member))
+    }
+
+    /// Returns what `member` lacks of `demand`.
+    pub(super) fn compute_lack(&self, member: &str, demand: &Demand) -> Result<u64, ViewError> {
+        let share = self.read_share(member, demand.get_stock())?;
+        Ok(demand.quantity.saturating_sub(share))
+    }
+
+    /// Returns what this node, as a holder, returns of `row` for the `demand` of `member`. It may exceed its share.
+    pub(super) fn compute_demanded_quantity(
+        &self,
+        (member, demand): (&str, &Demand),
+        row: &StockRow,
+    ) -> Result<u64, ViewError> {
+        let stock = demand.get_stock();
+        let owner = self.policies.get_owner(stock.site);
+        let is_owner_reachable = self.iter_row_demands(stock, row).any(|(writer, other)| {
+            writer == owner && other.sequence_number == demand.sequence_number
+        });
+        Ok(match is_owner_reachable && member != self.writer {
+            true => (self.compute_lack(member, demand)?).saturating_sub(row.unreserved_quantity()),
+            false => 0,
+        })
+    }
+
+    pub(super) fn list_open_demands(&self, demands: &[Demand]) -> Result<Vec<Demand>, ViewError> {
+        let mut open_demands = Vec::new();
+        for demand in demands {
+            if self.read_stock(demand.get_stock())?.compute_instance() == demand.instance {
+                open_demands.push(demand.clone());
+            }
+        }
+        Ok(open_demands)
+    }
+
+    /// Returns this node's demands for `shortages`, and then its repetitions as an owner.
+    pub(super) fn list_own_demands(
+        &self,
+        shortages: &[Shortage],
+    ) -> Result<Vec<Demand>, ViewError> {
+        let (mut quantities, mut demands) = (BTreeMap::new(), Vec::new());
+        for shortage in shortages {
+            let names = decode_key(&shortage.key)?.map(String::into_bytes);
+            let quantity: &mut u64 = quantities.entry(names).or_default();
+            *quantity = quantity.saturating_add(shortage.required_quantity);
+        }
+        for (names, quantity) in quantities {
+            let stock = build_stock_key(&names);
+            let row = self.read_stock(stock)?;
+            let quantity = quantity.min(row.quantity());
+            let stored_demand = (self.iter_row_demands(stock, &row))
+                .find(|&(member, demand)| member == self.writer && demand.quantity == quantity);
+            let numbers =
+                (self.iter_row_demands(stock, &row)).map(|(_, demand)| demand.sequence_number);
+            let sequence_number = match stored_demand {
+                Some((_, demand)) => demand.sequence_number,
+                None => numbers.max().unwrap_or(0).saturating_add(1),
+            };
+            demands.push(Demand {
+                names: names.clone(),
+                sequence_number,
+                instance: row.compute_instance(),
+                quantity,
+            });
+        }
+        let owned_demands = (self.policies.demands.iter())
+            .filter(|(site, _)| self.policies.get_owner(site) == self.writer)
+            .flat_map(|(_, demands)| demands);
+        for (member, demand) in owned_demands.filter(|(member, _)| member != self.writer) {
+            let (stock, row) = (demand.get_stock(), self.read_stock(demand.get_stock())?);
+            let repetition = Demand {
+                quantity: 0,
+                ..demand.clone()
+            };
+            // A repetition stays while its demand is open, which saves an entry.
+            if self.find_demand(stock, &row) == Some((member, demand))
+                && (self.compute_lack(member, demand)? > row.unreserved_quantity()
+                    || (self.iter_row_demands(stock, &row))
+                        .any(|other| other == (self.writer, &repetition)))
+                && self.is_divisible(stock, &row)?
+                && self.has_confirmed_escrow(stock.site)?
+            {
+                demands.push(repetition);
+            }
+        }
+        demands.truncate(MAX_DEMAND_COUNT);
+        Ok(demands)
+    }
+
+    /// See [`Application::list_shortages`](kumo_view::Application::list_shortages).
+    pub(super) fn list_shortages(
+        &self,
+        entries: &[Vec<u8>],
+        site_setting: Option<&str>,
+    ) -> Result<Vec<Shortage>, ViewError> {
+        let mut shortages = Vec::new();
+        for (names, required_quantity) in self.sum_claims(entries)? {
+            let stock = build_stock_key(&names);
+            let (row, owner) = (self.read_stock(stock)?, self.policies.get_owner(stock.site));
+            let available_quantity = self.read_available_quantity(stock, &row)?;
+            if required_quantity <= available_quantity {
+                continue;
+            }
+            // The node would clean these names in a request.
+            let is_clean =
+                |name: &Vec<u8>| str::from_utf8(name).is_ok_and(|name| clean_name(name) == name);
+            if required_quantity > row.quantity()
+                || !names.iter().all(is_clean)
+                || !self.can_draw(self.writer, stock.site)
+                || !self.is_divisible(stock, &row)?
+                || self.find_obstacle(stock.site, stock.item)?.is_some()
+            {
+                return Ok(Vec::new());
+            }
+            shortages.push(Shortage {
+                key: Table::Stock.encode_key(&stock.names()),
+                required_quantity,
+                available_quantity,
+                supplier: owner.into(),
+                is_supplier_local: owner == self.writer
+                    || (self.policies.find_own_site(owner))
+                        .is_some_and(|site| Some(site) == site_setting.map(str::as_bytes)),
+            });
+        }
+        Ok(shortages)
+    }
+
+    /// Returns what `entries` take of each protected row, apart from named reservations and overrides.
+    fn sum_claims(&self, entries: &[Vec<u8>]) -> Result<BTreeMap<[Vec<u8>; 3], u64>, ViewError> {
+        let mut claims = BTreeMap::<_, u64>::new();
+        let operations =
+            (entries.iter()).flat_map(|bytes| decode_operations(bytes).unwrap_or_default());
+        for operation in operations {
+            let Action::Move(movement) = &operation.action else {
+                continue;
+            };
+            if movement.reservation.is_some() || movement.options.overrides_escrow {
+                continue;
+            }
+            for posting in movement.postings().filter(|posting| {
+                posting.delta < 0 && self.policies.protected_items.contains(posting.key.item)
+            }) {
+                let (stock, quantity) = (posting.key, posting.delta.unsigned_abs());
+                let lots = match movement.options.is_first_expiring {
+                    true => self.select_lots(stock, quantity)?,
+                    false => vec![(stock.lot.to_vec(), quantity)],
+                };
+                for (lot, quantity) in lots {
+                    let sum = claims.entry([stock.site.to_vec(), stock.item.to_vec(), lot]);
+                    let sum = sum.or_default();
+                    *sum = sum.saturating_add(quantity);
+                }
+            }
+        }
+        Ok(claims)
+    }
+
+    /// Divides `quantity` among the lots of `stock` that expire first, unless this node has enough or the site has too little.
+    fn select_lots(
+        &self,
+        stock: StockKey<'_>,
+        mut quantity: u64,
+    ) -> Result<Vec<(Vec<u8>, u64)>, ViewError> {
+        let (mut candidates, mut available_quantity) = (Vec::new(), 0u64);
+        let prefix = Table::Stock.encode_key(&[stock.site, stock.item, b""]);
+        scan_prefix(self.rows, &prefix, |key, value| {
+            let ([_, _, name], row) = (decode_key(key)?, StockRow::decode(value)?);
+            let lot = name.as_bytes();
+            let stock = StockKey { lot, ..stock };
+            if row.quantity() > 0 && self.is_divisible(stock, &row)? {
+                available_quantity =
+                    available_quantity.saturating_add(self.read_available_quantity(stock, &row)?);
+                let expires_on = self.read_lot(stock)?.expires_on.unwrap_or(u64::MAX);
+                candidates.push((expires_on, name.into_bytes(), row.quantity()));
+            }
+            Ok(())
+        })?;
+        if available_quantity >= quantity {
+            return Ok(Vec::new());
+        }
+        candidates.sort();
+        let mut lots = Vec::new();
+        for (_, lot, lot_quantity) in candidates {
+            lots.extend((quantity > 0).then_some((lot, lot_quantity.min(quantity))));
+            quantity = quantity.saturating_sub(lot_quantity);
+        }
+        Ok(if quantity == 0 { lots } else { Vec::new() })
+    }
+
+    /// Returns the greatest claim on `row` that this node can make without naming a reservation.
+    fn read_available_quantity(
+        &self,
+        stock: StockKey<'_>,
+        row: &StockRow,
+    ) -> Result<u64, ViewError> {
+        let is_owner = self.policies.get_owner(stock.site) == self.writer;
+        let share = (self.read_share(self.writer, stock)?).saturating_sub(row.deficit());
+        Ok(share + u64::from(is_owner) * row.unreserved_quantity())
+    }
+}

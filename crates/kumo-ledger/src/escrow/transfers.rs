@@ -1,0 +1,225 @@
+//! Passes a site's escrow to its designated owner, or else to one of the site's devices.
+
+use std::collections::BTreeSet;
+
+use kumo_chain::Role;
+use kumo_log::field::{write_bytes, write_integer};
+use kumo_view::ViewError;
+
+use super::{
+    MAX_OPERATION_COUNT, Planner, encode_recount_request, has_stock_rows, list_stock_sites,
+};
+use crate::rows::{EscrowRow, Table, decode_record};
+use crate::tag;
+
+/// The `note` of the adjustments by 0 that precede the transfer of an escrow whose owner may have unknown writes.
+const RECOUNT_NOTE: &[u8] = b"automatic recount request: the escrow owner was removed or restored";
+/// The `note` of an `escrow.transfer` that transfers nothing, and has the checkpoint count of a member's loss as `previous_grant`.
+pub(crate) const LOSS_NOTE: &[u8] =
+    b"automatic notice: a member was removed or restored, so earlier deliveries need a recount";
+
+impl Planner<'_> {
+    /// The owner's node passes each site to its designated owner, or else renews a row that precedes its writer role.
+    /// From version 6 on, only a member that may use a site gets or keeps it.
+    /// If `is_admin`, this node passes the site of an owner that cannot write, and takes it if no successor can write.
+    pub(super) fn plan_transfers(&self, is_admin: bool) -> Result<Vec<Vec<u8>>, ViewError> {
+        let Some(default_grant) = self.policies.grants.get(EscrowRow::DEFAULT_SITE) else {
+            return Ok(Vec::new());
+        };
+        let (mut transfers, mut recount_sites) = (Vec::new(), BTreeSet::new());
+        let policies = self.policies;
+        let mut sites = BTreeSet::from_iter(
+            (policies
+                .designated_owners
+                .keys()
+                .chain(policies.owners.keys()))
+            .cloned(),
+        );
+        if policies.default_owner == self.writer && policies.member_sites.contains_key(self.writer)
+        {
+            sites.extend(list_stock_sites(self.rows)?);
+        }
+        if policies.default_owner == self.writer {
+            let own_sites =
+                (policies.requests.values()).filter_map(|request| request.own_site.as_ref());
+            sites.extend(own_sites.cloned());
+        }
+        for site in (sites.iter().map(Vec::as_slice)).chain([EscrowRow::DEFAULT_SITE]) {
+            let successor = match site {
+                EscrowRow::DEFAULT_SITE => Some(self.writer),
+                _ => policies.designated_owners.get(site).map(String::as_str),
+            };
+            let (owner, grant) = (
+                self.policies.get_owner(site),
+                self.policies.grants.get(site),
+            );
+            let granted_at = *grant.unwrap_or(default_grant);
+            let is_takeover = is_admin && !self.membership.can_write(owner);
+            let is_obsolete = owner == self.writer && granted_at < self.role_start;
+            let next_owner = if let Some(successor) = successor
+                && owner != successor
+                && (owner == self.writer || is_takeover)
+                && self.can_own(successor, site)
+            {
+                successor
+            } else if owner == self.writer
+                && !self.can_own(owner, site)
+                && let Some(substitute) = self.find_substitute_owner(site)
+            {
+                substitute
+            } else if owner == self.writer
+                && let Some(successor) = self.find_default_successor(site)?
+            {
+                successor
+            } else if grant.is_some() && (is_obsolete || is_takeover && self.was_member(owner)) {
+                self.writer
+            } else {
+                continue;
+            };
+            if self.has_rules_6 && (is_obsolete || is_takeover && self.was_member(owner)) {
+                if let Some(notice) = self.plan_loss_notice(site, owner, owner)? {
+                    transfers.extend(notice);
+                    continue;
+                }
+                match site {
+                    EscrowRow::DEFAULT_SITE => recount_sites.extend(
+                        (list_stock_sites(self.rows)?.into_iter())
+                            .filter(|site| !self.policies.owners.contains_key(site)),
+                    ),
+                    _ => drop(recount_sites.insert(site.to_vec())),
+                }
+            }
+            transfers.push(encode_transfer(site, [owner, next_owner], granted_at));
+            if transfers.len() >= MAX_OPERATION_COUNT {
+                break;
+            }
+        }
+        // No node may have a transfer without the flags of its rows.
+        let mut operations = Vec::new();
+        for site in &recount_sites {
+            // An item that was protected may be protected again.
+            let items = BTreeSet::from_iter(
+                policies
+                    .protected_items
+                    .iter()
+                    .chain(policies.protections.keys()),
+            );
+            self.visit_unreserved_rows(site, items, |stock, _| {
+                operations.push(encode_recount_request(stock, RECOUNT_NOTE));
+                Ok(())
+            })?;
+        }
+        operations.extend(transfers);
+        Ok(operations)
+    }
+
+    /// An admin on release 0.3.0 would pass a site back to a designated owner that may not use it.
+    fn can_own(&self, member: &str, site: &[u8]) -> bool {
+        match self.has_rules_6 && site != EscrowRow::DEFAULT_SITE {
+            true => self.can_draw(member, site),
+            false => self.membership.can_write(member),
+        }
+    }
+
+    /// Returns the default owner, an admin, a limited member or any writer: the first of these that may use `site`.
+    fn find_substitute_owner(&self, site: &[u8]) -> Option<&str> {
+        let members =
+            (self.membership.members()).filter(|member| self.can_draw(&member.name, site));
+        let member = members.min_by_key(|member| {
+            (
+                member.name != self.policies.default_owner,
+                !member.roles.contains(Role::Admin),
+                !self.policies.member_sites.contains_key(&member.name),
+                !member.roles.contains(Role::Confirmer),
+            )
+        });
+        member.map(|member| member.name.as_str())
+    }
+
+    /// Returns `None` once a notice of the loss of `member` at `site` is confirmed, and else that notice, if it is missing.
+    /// The rules flag the entries that follow the notice, so the recount requests must have seen all that precede it.
+    /// `sender` is this node's member, or the site's owner.
+    pub(super) fn plan_loss_notice(
+        &self,
+        site: &[u8],
+        member: &str,
+        sender: &str,
+    ) -> Result<Option<Vec<Vec<u8>>>, ViewError> {
+        let key = Table::OwnerLoss.encode_key(&[site]);
+        if self.covers_loss(self.rows.get_confirmed(&key)?, member)? {
+            return Ok(None);
+        }
+        if self.covers_loss(self.rows.get(&key)?, member)? {
+            return Ok(Some(Vec::new()));
+        }
+        let count = match member == self.writer {
+            true => self.role_start,
+            false => crate::MAX_QUANTITY,
+        };
+        let mut notice = encode_transfer(site, [sender; 2], count);
+        write_bytes(&mut notice, tag::NOTE, LOSS_NOTE);
+        Ok(Some(vec![notice]))
+    }
+
+    /// Whether `value`, of [`Table::OwnerLoss`], follows the loss of this node's data or of the role of another `owner`.
+    pub(super) fn covers_loss(
+        &self,
+        value: Option<Vec<u8>>,
+        owner: &str,
+    ) -> Result<bool, ViewError> {
+        let count = value.as_deref().map_or(Ok(0), decode_record)?;
+        Ok(match owner == self.writer {
+            true => count >= self.role_start,
+            false => (self.membership.iter_names_changed_after(count)).all(|name| name != owner),
+        })
+    }
+
+    fn was_member(&self, name: &str) -> bool {
+        self.membership.count_keys_named(name) > 0
+    }
+
+    /// Returns the member that should own `site` instead of this node, if an admin has designated none: a device on its
+    /// LAN, which can divide a delivery without a hub, or the default owner once this node has left that LAN.
+    fn find_default_successor(&self, site: &[u8]) -> Result<Option<&str>, ViewError> {
+        let (policies, own_site) = (self.policies, self.policies.find_own_site(self.writer));
+        if site == EscrowRow::DEFAULT_SITE
+            || own_site == Some(site)
+            || policies.designated_owners.contains_key(site)
+        {
+            return Ok(None);
+        }
+        let Some(device) = self.iter_site_devices(site).next() else {
+            let owner = policies.default_owner.as_str();
+            return Ok(
+                (own_site.is_some() && owner != self.writer && self.can_own(owner, site))
+                    .then_some(owner),
+            );
+        };
+        // The name of a LAN need not be a site of the ledger.
+        let is_ledger_site = policies.member_sites.contains_key(device)
+            || self.rows.get(&Table::Site.encode_key(&[site]))?.is_some()
+            || has_stock_rows(self.rows, site)?;
+        Ok(is_ledger_site.then_some(device))
+    }
+
+    /// Whether the precheck lets the owner of `site` spend its unreserved stock.
+    pub(super) fn has_confirmed_escrow(&self, site: &[u8]) -> Result<bool, ViewError> {
+        let key = Table::Escrow.encode_key(&[site]);
+        let default_key = Table::Escrow.encode_key(&[EscrowRow::DEFAULT_SITE]);
+        let confirmed_value =
+            (self.rows.get_confirmed(&key)?).or(self.rows.get_confirmed(&default_key)?);
+        Ok(confirmed_value.is_none() || confirmed_value == EscrowRow::find_value(self.rows, site)?)
+    }
+}
+
+fn encode_transfer(site: &[u8], [from, to]: [&str; 2], granted_at: u64) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    write_integer(&mut bytes, tag::ESCROW_TRANSFER, 0);
+    if site != EscrowRow::DEFAULT_SITE {
+        write_bytes(&mut bytes, tag::SITE, site);
+    }
+    write_bytes(&mut bytes, tag::MEMBER, from.as_bytes());
+    write_bytes(&mut bytes, tag::MEMBER, to.as_bytes());
+    write_integer(&mut bytes, tag::COUNTER, granted_at);
+    bytes
+}

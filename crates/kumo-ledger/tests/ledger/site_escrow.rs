@@ -1,0 +1,222 @@
+//! A site's own devices own its escrow, and pass shares on demand.
+
+use kumo_ledger::rows::{EscrowRow, Reservation, Table, decode_record};
+use kumo_ledger::{Ledger, parse_operation};
+use kumo_view::{Application, PlanCache, PlanInput, Shortage, Writer};
+use serde_json::{Value, json};
+
+use crate::fixture::*;
+
+const NORTH_DEVICES: [&str; 3] = ["ana", "bo", "cy"];
+
+fn build_input<'a>(view: &'a View, writer: &'a Writer) -> PlanInput<'a> {
+    let is_north = NORTH_DEVICES.contains(&writer.name.as_str());
+    PlanInput {
+        rows: view,
+        membership: &view.membership,
+        writer,
+        writer_role_start: 0,
+        now_ms: view.timestamp_ms,
+        site: Some(if is_north { "north" } else { "south" }),
+    }
+}
+
+/// Runs the incremental planner of each of `names` until all are idle. The first has `shortages`. Nothing is confirmed
+/// unless the hub `admin` is among them.
+fn run_nodes(view: &mut View, names: &[&str], shortages: &[Shortage]) {
+    let mut caches = vec![PlanCache::new(); names.len()];
+    for _ in 0..10 {
+        let mut is_idle = true;
+        for (index, (name, cache)) in names.iter().zip(&mut caches).enumerate() {
+            let (writer, shortages) = (
+                view.build_writer(name),
+                if index == 0 { shortages } else { &[] },
+            );
+            let plan =
+                Ledger.plan_incremental_writes(&build_input(view, &writer), shortages, cache);
+            for bytes in plan.unwrap() {
+                let signed = view.sign_bytes(name, bytes);
+                assert_eq!((view.merge(&signed), signed.refusal), (APPLIED, None));
+                is_idle = false;
+            }
+            if names.contains(&"admin") {
+                view.confirm_entries();
+            }
+        }
+        if is_idle {
+            return;
+        }
+    }
+    panic!("the planners keep writing");
+}
+
+/// Lets the first of `names` demand what `operation` lacks from the others.
+fn demand_shares(view: &mut View, names: &[&str], operation: &Value) {
+    let (writer, bytes) = (
+        view.build_writer(names[0]),
+        parse_operation(operation.to_string().as_bytes()),
+    );
+    let shortages = Ledger.list_shortages(&build_input(view, &writer), &[bytes.unwrap()]);
+    run_nodes(view, names, &shortages.unwrap());
+}
+
+/// Returns a view with protected rice, and the devices of `north` with `limit`.
+fn build_camp(limit: Option<&str>) -> View {
+    let mut view = View::new();
+    for (name, seed) in NORTH_DEVICES.into_iter().zip(1..) {
+        view.join_device(name, seed, limit);
+    }
+    view.write(
+        "admin",
+        json!({"type": "item.set", "item": "rice", "protected": true}),
+    );
+    run_nodes(&mut view, &["ana", "bo", "cy", "admin"], &[]);
+    view
+}
+
+/// Returns that view after an offline delivery of 90 units.
+fn build_stocked_camp() -> View {
+    let mut view = build_camp(Some("north"));
+    view.write("bo", build_stock("receive", json!({"quantity": 90})));
+    run_nodes(&mut view, &NORTH_DEVICES, &[]);
+    view
+}
+
+fn list_shares(view: &View) -> Value {
+    let rows = view.replay.rows().iter();
+    Value::from_iter(
+        rows.filter(|(key, _)| key[0] == Table::Reservation as u8)
+            .map(|(_, value)| {
+                let share = Reservation::decode(value).unwrap();
+                (String::from_utf8_lossy(share.holder), share.quantity)
+            }),
+    )
+}
+
+fn get_owner(view: &View) -> &[u8] {
+    let row: EscrowRow<'_> =
+        decode_record(view.get_value(Table::Escrow, &["north"]).unwrap()).unwrap();
+    row.owner
+}
+
+#[test]
+fn offline_camp_divides_a_delivery() {
+    let view = build_stocked_camp();
+    assert_eq!(
+        (get_owner(&view), list_shares(&view)),
+        (&b"ana"[..], json!({"ana": 30, "bo": 30, "cy": 30}))
+    );
+}
+
+#[test]
+fn each_device_of_an_offline_camp_can_issue_the_whole_shelf() {
+    let first_expiring = build_stock("issue", json!({"quantity": 90, "first_expiring": true}));
+    for issue in [build_issue(90), first_expiring] {
+        for names in [["ana", "bo", "cy"], ["bo", "cy", "ana"]] {
+            let mut view = build_stocked_camp();
+            demand_shares(&mut view, &names, &issue);
+            view.write(names[0], issue.clone());
+            run_nodes(&mut view, &names, &[]);
+            assert_eq!(list_shares(&view), json!({}));
+        }
+    }
+}
+
+#[test]
+fn no_holder_returns_its_share_while_the_owner_is_unreachable() {
+    let mut view = build_stocked_camp();
+    demand_shares(&mut view, &["bo", "cy"], &build_issue(60));
+    assert_eq!(list_shares(&view), json!({"ana": 30, "bo": 30, "cy": 30}));
+}
+
+#[test]
+fn refusal_names_the_holders_and_a_withdrawn_demand_restores_the_division() {
+    let mut view = build_stocked_camp();
+    let message = view.assert_refused("ana", build_issue(90), "insufficient_stock");
+    assert!(
+        message.contains("`bo` holds 30, `cy` holds 30"),
+        "{message}"
+    );
+    demand_shares(&mut view, &["bo", "ana"], &build_issue(90));
+    let message = view.assert_refused("bo", build_issue(90), "not_owner");
+    assert!(
+        message.contains("lacks 30; `cy` holds 30; connect"),
+        "{message}"
+    );
+    let message = view.assert_refused("bo", build_issue(91), "not_owner");
+    assert!(message.ends_with("only 90 are on hand"), "{message}");
+    run_nodes(&mut view, &NORTH_DEVICES, &[]);
+    assert_eq!(list_shares(&view), json!({"ana": 30, "bo": 30, "cy": 30}));
+}
+
+#[test]
+fn demand_of_a_device_that_has_left_blocks_no_later_one() {
+    let mut view = build_stocked_camp();
+    demand_shares(&mut view, &["cy"], &build_issue(90));
+    demand_shares(&mut view, &["bo", "ana"], &build_issue(60));
+    view.write("bo", build_issue(60));
+}
+
+#[test]
+fn delivery_that_two_tablets_scan_is_divided_once() {
+    for has_dispatch in [true, false] {
+        let mut view = build_camp(Some("north"));
+        let mut shipment = json!({"type": "shipment.dispatch", "shipment": "trip-1", "from": "port", "to": "north",
+            "lines": [{"item": "rice", "quantity": 90}]});
+        if has_dispatch {
+            let receipt = build_stock("receive", json!({"site": "port", "quantity": 90}));
+            view.write("admin", build_batch([receipt, shipment.clone()]));
+        }
+        (shipment["type"], shipment["site"]) = ("shipment.receive".into(), "north".into());
+        shipment["lines"][0]["expected"] = 90.into();
+        let mut offline_view = view.clone();
+        let second_receipt = offline_view.write("cy", shipment.clone());
+        run_nodes(&mut offline_view, &["cy"], &[]);
+        offline_view.assert_refused("cy", build_issue(1), "not_owner");
+
+        view.write("bo", shipment);
+        run_nodes(&mut view, &["ana", "bo"], &[]);
+        view.merge(&second_receipt);
+        run_nodes(&mut view, &NORTH_DEVICES, &[]);
+        let row = view.get_row(["north", "rice", ""]);
+        assert_eq!((row.balance, row.reserved), (90, 90));
+    }
+}
+
+#[test]
+fn unlimited_device_gets_no_share_of_a_site_that_has_its_own_devices() {
+    let mut view = build_camp(None);
+    view.enrol_device("di", 4);
+    view.write("admin", build_stock("receive", json!({"quantity": 90})));
+    run_nodes(&mut view, &["di", "admin", "ana", "bo", "cy"], &[]);
+    assert_eq!(list_shares(&view), json!({"ana": 30, "bo": 30, "cy": 30}));
+}
+
+#[test]
+fn designated_owner_keeps_its_site() {
+    let mut view = build_camp(None);
+    view.enrol_device("di", 4);
+    view.write(
+        "admin",
+        json!({"type": "site.set", "site": "north", "escrow_owner": "admin"}),
+    );
+    view.write("admin", build_stock("receive", json!({"quantity": 90})));
+    run_nodes(&mut view, &["di", "admin", "ana", "bo", "cy"], &[]);
+    assert_eq!(list_shares(&view), json!({"ana": 22, "bo": 22, "cy": 22}));
+}
+
+#[test]
+fn issue_from_the_confirmed_share_of_the_owner_is_guaranteed() {
+    let mut view = build_stocked_camp();
+    view.confirm_entries();
+    assert!(view.is_guaranteed(&view.write_offline("ana", build_issue(30))));
+}
+
+#[test]
+fn owner_divides_as_release_0_4_0_does_while_a_holder_has_stated_no_site() {
+    let mut view = build_camp(Some("north"));
+    view.join_device("di", 4, Some("north"));
+    view.write("admin", build_stock("receive", json!({"quantity": 80})));
+    run_nodes(&mut view, &["di", "ana", "bo", "cy"], &[]);
+    assert_eq!(list_shares(&view), json!({"bo": 20, "cy": 20, "di": 20}));
+}

@@ -1,0 +1,67 @@
+# Protected stock that a camp can spend, under frozen rules
+
+Rules 6 are frozen, so each change here is to a planner, a precheck or what a node records.
+
+## 150 of 100 units, if the admin had not seen the stock
+
+A protection made a site wait only if the admin's view had a row of the item there. An offline receipt or a collected row defeated that.
+
+| Option | Assessment |
+| --- | --- |
+| A loss notice with each protection, which flags late inflows | It also flags every other protected item of each offline camp, and misses a collected row. |
+| Every site waits for every writer | Complete, but one laptop in a drawer or one dead hub stops every first delivery ([shares5](../bugs/0.3.0/shares5.md)). |
+| Every site waits for its own devices | Built first. Two regression tests failed: a tablet that was enrolled by its key and never started stopped its camp, and so did a reservation right after the protection. |
+| **The same, unless history shows that every entry of the site and item had the protection** | Chosen. No row of rules 6 records that, so the node reads up to 100,000 entries, and waits if it cannot, or if a view may have collected rows. |
+
+The `item.set` lists more sites, and marks those without stock in bits that the rules ignore. Nodes of 0.4.0 acknowledge it, and as owners wait for everyone.
+It costs one acknowledgement per device and item. Two cases remain: a visiting hub or unlimited device that knows unseen stock, and an unaware receipt that is merged
+only after a site's first grant, without the later issues of the device that still lacks the protection.
+
+## An owner's issue was rejected after a count
+
+A count that follows an offline issue deducts its goods. A holder's issue still applies, since it draws on a reservation, but the owner's was a claim on
+the unreserved rest. Its node now records it as completed, as it does a disposal, and the reconciler decides the order. The receipt stays without `guaranteed`,
+since a site limit can still reject it. The flag belongs to a whole operation, so a dispatch that also has unprotected lines remains a claim.
+
+## Notes and catalogue fields
+
+The parser refuses the three notes that the rules read as opcodes. An `item.set` with only `protected`, and a `site.set` with only `escrow_owner`, get the
+stored fields from their node. A concurrent rename can be undone that way, but no longer erased.
+
+## The last of 150 sites waited 26 minutes
+
+The hub planned every site, kept 1,000 of 48,000 operations, and slept 200 times as long as that had taken. A second, incremental plan now runs between those complete
+ones. It reads only the sites that the node owns or works at, skips those whose hash is unchanged, and repeats after 50 ms while it has saved anything. The complete plan
+remains for what needs a scan of all reservations. An index of the writers by site replaces a pass over 1,200 members for each site, and a planned grant tells the
+precheck that the planner has checked the protection's wait.
+
+## A site's device owns its escrow
+
+A device states its `--site` in its request row, and the default owner transfers the site to the first such device. Only a node that has run can become the owner, and
+only on the site's LAN. The price is that a delivery waits while that tablet is switched off.
+
+| Attempt | Result |
+| --- | --- |
+| The owner keeps its part unreserved, as a designated one does | Its issues lost `guaranteed`, which three fault tests noticed. |
+| It reserves a share for itself | A holder on 0.4.0 takes the empty rest for a missing part, and returns what the owner grants again. So it does that only if every holder has stated a site. |
+| Only devices that state the site get its shares | A camp's unlimited tablet on 0.4.0 got nothing in a mixed fleet. Now only those that state another site are left out. |
+
+The first protection of a database can be divided before any device has stated its site. Other camps' unlimited devices then return their shares at their next contact.
+
+## Shares move on demand
+
+A refused write states a demand in its request row, the owner repeats it, the holders return what is missing, and the owner reserves that for the writer.
+
+- Without the owner's repetition, holders in a camp whose owner is unreachable would return shares that nobody can grant again. An owner on 0.4.0 never repeats, so it starts no loop.
+- A demand names the row's `instance`, so the issue itself ends it, with no clock and no further entry.
+- The newest demand wins. With priority by name, a device that left with an open demand would block the others.
+
+## What rules 7 must still do
+
+- A grant from holder to holder. Today nothing moves without the owner, and a demand takes four steps and about two entries per holder.
+- Let any device of a site spend a delivery, or pass the escrow without a hub. A transfer must be confirmed first, so a camp whose owner is off cannot divide one.
+- Typed automatic operations, which replace the notes and the keywords in the request row. One entry should divide a row.
+- Record in a stock row that an inflow's writer lacked the protection, and keep a trace of collected rows. That ends the history scan and both remaining cases above.
+- Complete single lines of an operation, so that an owner's mixed dispatch survives a count. Let `item.set` and `site.set` keep omitted fields in the merge.
+- Reject a limited member's `lot.set` in the merge too. Only its own node refuses it now.
+- Receiving in parts, as a new design.
