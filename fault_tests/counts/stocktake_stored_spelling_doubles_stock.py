@@ -14,7 +14,7 @@ def run_test(root, test_input):
     item, lot = (" ".join(name.split()) if IS_CONTROL else name for name in (test_input["item"], test_input["lot"]))
     hub = Node(root, "hub")
     new_binary, hub.binary = hub.binary, OLD_BINARIES["0.1.0"]
-    hub.run_command("init", "--name", "hub", "--site", "hub", *hub.list_network_flags())
+    hub.run_command("init", "--name", "hub", *hub.list_network_flags())
     hub.token = (hub.directory / "api-token").read_text().strip()
     hub.start_process().wait_until_ready()
     hub.write_operation(

@@ -142,6 +142,21 @@ class Fleet:
             f"the shelf has {shelf_quantity}; the row is {row}, with {conflict_count} conflicts",
         )
 
+    def check_exact_stock(self, site, item, shelf_quantity, lot=""):
+        """Checks that the hub's row equals `shelf_quantity`, even if it is flagged."""
+        self.hub.wait_for_confirmation()
+        row = self.hub.get_stock_row(site, item, lot, view="confirmed")
+        check_condition(row["quantity"] == shelf_quantity, f"the shelf has {shelf_quantity}; the row is {row}")
+
+    def list_conflict_ids(self):
+        return {conflict["id"] for conflict in self.hub.list_items("/v1/conflicts", view="confirmed")}
+
+    def require_open_conflicts(self, receipts):
+        """Raises a setup error unless the hub's open conflicts are exactly the entries of `receipts`."""
+        actual_ids, expected_ids = self.list_conflict_ids(), {receipt["id"] for receipt in receipts}
+        if actual_ids != expected_ids:
+            raise RuntimeError(f"the open conflicts are {sorted(actual_ids)}; expected {sorted(expected_ids)}")
+
     def check_reconciled_stock(self, site, item, shelf_quantity):
         """Like `check_stock`, after the leader has had 20 s to reconcile the row."""
         self.hub.wait_for_confirmation()

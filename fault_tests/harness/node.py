@@ -39,6 +39,8 @@ class Node(ApiClient):
         self.address = f"{self.host}:{self.peer_port}"
         self.environment = {} if uses_quic else {"KUMO_NO_QUIC": "true"}
         self.process, self.peers, self.proxies = None, [], []
+        # A Fleet sets it to the proxy through which a device reaches its hub.
+        self.proxy = None
         CLEANUP.callback(lambda: self.stop_process(signal.SIGKILL))
 
     def __repr__(self):

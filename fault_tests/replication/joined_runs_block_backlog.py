@@ -44,7 +44,7 @@ def check_backlog(cluster):
     cluster.network.heal_partitions()
     tablet.wait_until_ready()
 
-    is_confirmed = lambda: hub.find_receipt(write["id"])["status"] == "confirmed"
+    is_confirmed = lambda: hub.find_receipt(write["id"]).get("status") == "confirmed"
     if poll_until(is_confirmed, 30):
         return []
     hub.stop_process()

@@ -37,7 +37,7 @@ def check_receipts(cluster):
         raise RuntimeError("no write is ordered after the removal")
 
     list_tentative_ids = lambda: [
-        entry_id for entry_id in entry_ids if member.find_receipt(entry_id)["status"] != "confirmed"
+        entry_id for entry_id in entry_ids if member.find_receipt(entry_id).get("status") != "confirmed"
     ]
     if poll_until(lambda: not list_tentative_ids(), 40, 1):
         return []
