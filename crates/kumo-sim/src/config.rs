@@ -47,6 +47,8 @@ pub struct ClusterConfig {
     pub camp_count: Option<NonZeroUsize>,
     /// Delays and message faults.
     pub network: NetworkConfig,
+    /// Makes computing and sending take time. It requires `camp_count`.
+    pub resources: Option<crate::Resources>,
     /// The longest fsync.
     pub max_sync_delay: Duration,
     /// The longest wait of the view worker between two steps.
@@ -115,6 +117,8 @@ pub enum Defect {
     UndecidableRetry,
     /// A promotion that takes effect is answered as abandoned.
     FalseAbandonment,
+    /// Every bulk message enters the queue of its site's link at once.
+    IgnoredSendWindow,
 }
 
 impl ClusterConfig {
@@ -137,6 +141,7 @@ impl ClusterConfig {
                 fault_probability: 0.0,
                 lateral_probability: 0.0,
             },
+            resources: None,
             max_sync_delay: Duration::from_millis(2),
             max_view_delay: Duration::from_millis(1),
             storage: StorageConfig::default(),

@@ -10,6 +10,8 @@ mod config;
 mod custom_application;
 mod divergent_ledger;
 mod faults;
+mod overload;
+mod resources;
 mod run;
 mod upgrade;
 mod view_disk;
@@ -19,6 +21,8 @@ mod workload;
 pub use checker::{WriteId, WriteState};
 pub use cluster::{Backup, Cluster, NodeId, Statistics};
 pub use config::{ClusterConfig, Defect, NetworkConfig};
+pub use overload::{HubFault, Invariant, OverloadReport, OverloadScenario};
+pub use resources::{Resources, SiteLink};
 pub use run::{
     FIRST_DAMAGE_SEED, FIRST_FORK_SEED, RunOptions, has_single_founder, run_seed,
     run_seed_with_camps, run_seed_with_custom_application, run_seed_with_defect,

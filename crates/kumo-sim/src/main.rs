@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Instant;
 
 use clap::Parser;
-use kumo_sim::{RunOptions, run_seed_with_options};
+use kumo_sim::{OverloadScenario, RunOptions, Statistics, Violation, run_seed_with_options};
 use parking_lot::Mutex;
 
 /// In a run of several seeds, each violation is cut to this length.
@@ -40,6 +40,9 @@ struct Arguments {
     /// Begins the faults once periods have passed, logs are retired, devices have pruned and hubs have compacted.
     #[arg(long)]
     aged: bool,
+    /// Returns uneven camps with large backlogs to up to 15 hubs, with costs for computing and sending.
+    #[arg(long, conflicts_with_all = ["camps", "no_plan", "custom_application", "periods", "late_retries", "aged"])]
+    overload: bool,
     /// The number of threads [default: one per core].
     #[arg(long)]
     threads: Option<usize>,
@@ -49,6 +52,20 @@ struct Arguments {
     /// Logs faults and replies (info), links and checkpoints (debug) or every message (trace).
     #[arg(long)]
     log: Option<tracing::Level>,
+}
+
+/// Unless `is_quiet`, it prints the measurements behind every invariant.
+fn run_overload_seed(seed: u64, is_quiet: bool) -> Result<Statistics, Violation> {
+    let scenario = OverloadScenario::draw(seed);
+    if !is_quiet {
+        println!("seed {seed}: {scenario}");
+    }
+    let report = scenario.run()?;
+    if !is_quiet {
+        println!("seed {seed}: {report}");
+    }
+    report.check_invariants()?;
+    Ok(report.statistics)
 }
 
 fn main() -> ExitCode {
@@ -75,7 +92,11 @@ fn main() -> ExitCode {
                 is_aged: arguments.aged,
                 defect: None,
             };
-            match run_seed_with_options(seed, options) {
+            let result = match arguments.overload {
+                true => run_overload_seed(seed, arguments.quiet),
+                false => run_seed_with_options(seed, options),
+            };
+            match result {
                 Ok(statistics) => {
                     let counts = [
                         ("event", statistics.event_count),

@@ -168,9 +168,7 @@ fn is_fork_seed(seed: u64) -> bool {
     seed >= FIRST_FORK_SEED && (seed < FIRST_DAMAGE_SEED || seed % 2 == 1)
 }
 
-fn catch_panic(
-    run: impl FnOnce() -> Result<Statistics, Violation>,
-) -> Result<Statistics, Violation> {
+pub(crate) fn catch_panic<T>(run: impl FnOnce() -> Result<T, Violation>) -> Result<T, Violation> {
     let result = catch_unwind(AssertUnwindSafe(run));
     result.unwrap_or_else(|payload| {
         let message = payload.downcast_ref::<String>().map(String::as_str);

@@ -21,6 +21,8 @@ pub enum Property {
     Liveness,
     /// A node panicked, failed to start, or reported damage to an intact disk.
     Robustness,
+    /// More work never lowers the hubs' throughput, or costs them their quorum.
+    Overload(crate::Invariant),
 }
 
 /// A property that did not hold.

@@ -15,7 +15,7 @@ use kumo_log::{Entry, EntryId, Hash, Payload, PublicKey, pack};
 use kumo_order::reference::Lengths;
 use kumo_store::{HistoryRecord, Storage};
 use kumo_sync::topology::Lane;
-use kumo_view::{HistoryItem, Outcome, Reason, Rows, ViewError, ViewReader};
+use kumo_view::{Digest, HistoryItem, Outcome, Reason, Rows, ViewError, ViewReader};
 
 use crate::violation::{ensure, violation};
 use crate::{NodeId, Violation};
@@ -57,6 +57,8 @@ pub(crate) struct Checker {
     confirmed_changes: BTreeMap<PublicKey, Vec<EntryId>>,
     /// The heads hash of each checkpoint count and order hash seen.
     heads_hashes: BTreeMap<(u64, String), Hash>,
+    /// The digests of some of the models, by checkpoint count.
+    digests: BTreeMap<u64, Digest>,
 }
 
 impl Checker {
@@ -71,6 +73,7 @@ impl Checker {
             confirmed: Vec::new(),
             confirmed_changes: BTreeMap::new(),
             heads_hashes: BTreeMap::new(),
+            digests: BTreeMap::new(),
         }
     }
 
@@ -224,13 +227,33 @@ impl Checker {
         Ok(lengths)
     }
 
+    /// P2 and P4: the confirmed part of `view` has the order and the rows of a plain replay, according to its digest.
+    pub fn check_confirmed_digest(&mut self, view: &ViewReader) -> Result<(), Violation> {
+        self.get_model(view)?;
+        let count = view.chain().checkpoint_count();
+        let compute_digest = || self.models[count as usize].replay.compute_digest();
+        let expected = *self.digests.entry(count).or_insert_with(compute_digest);
+        let actual = view.to_confirmed().digest();
+        ensure!(
+            actual == expected,
+            IdenticalViews,
+            "the confirmed digest is {actual:?}, expected {expected:?}"
+        );
+        Ok(())
+    }
+
     /// P2: the history and the receipts that `view` still has agree with the confirmed order.
-    pub fn check_confirmed_history(&self, view: &ViewReader) -> Result<(), CheckError> {
+    /// After a pruned position, it continues `pruned_stride` positions later.
+    pub fn check_confirmed_history(
+        &self,
+        view: &ViewReader,
+        pruned_stride: u64,
+    ) -> Result<(), CheckError> {
         let mut position = 0;
         while position < view.confirmed_length() {
             let items = match view.read_history(position, 10_000) {
                 Err(ViewError::Pruned(_)) => {
-                    position += 1;
+                    position += pruned_stride;
                     continue;
                 }
                 items => items?,

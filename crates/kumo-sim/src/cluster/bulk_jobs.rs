@@ -1,11 +1,13 @@
 //! Passes bulk messages through the production [`BulkInbox`](kumo_sync::bulk_inbox::BulkInbox), with jobs
 //! that take a random time.
 
-use kumo_replica::{Input, JobResult};
+use kumo_log::work::measure_work;
+use kumo_replica::{Input, JobResult, MessageJob};
 use kumo_sync::bulk_inbox::Delivery;
 use kumo_sync::topology::LinkId;
 
 use super::events::ProcessEvent;
+use super::threads::Pool;
 use super::{Cluster, NodeId};
 use crate::Violation;
 
@@ -24,6 +26,10 @@ impl Cluster {
         link: LinkId,
         event: BulkEvent,
     ) -> Result<(), Violation> {
+        let message_length = match &event {
+            BulkEvent::Message(bytes) if self.config.resources.is_some() => Some(bytes.len()),
+            _ => None,
+        };
         let inbox = &mut self.get_process(node).bulk_inbox;
         match event {
             BulkEvent::Message(bytes) => inbox.push_message(link, bytes, ()),
@@ -31,28 +37,40 @@ impl Cluster {
             BulkEvent::LinkDown => inbox.push_link_down(link),
         }
         while let Some(input) = self.pop_bulk_input(node, link) {
-            self.handle_event(node, ProcessEvent::Input(input))?;
+            self.handle_event(node, ProcessEvent::Delivery(input))?;
+        }
+        if let Some((byte_count, process)) = message_length.zip(self.nodes[node].process.as_ref())
+            && let queued_count @ 1.. = process.bulk_inbox.count_queued(link)
+        {
+            let is_first = queued_count == 1;
+            let input = Input::BulkQueued {
+                link,
+                byte_count,
+                is_first,
+            };
+            self.handle_event(node, ProcessEvent::Delivery(input))?;
         }
         Ok(())
     }
 
     fn pop_bulk_input(&mut self, node: NodeId, link: LinkId) -> Option<Input> {
-        let (process, mut results) = (self.nodes[node].process.as_mut()?, Vec::new());
-        let next = process
-            .bulk_inbox
-            .pop_delivery(link, |sequence, bytes, is_next| {
+        let (process, mut jobs) = (self.nodes[node].process.as_mut()?, Vec::new());
+        let (next, work) = measure_work(|| {
+            (process.bulk_inbox).pop_delivery(link, |sequence, bytes, is_next| {
                 let job = process.replica.prepare_message(link, bytes, is_next);
-                job.map(|job| {
-                    results.push(BulkEvent::Prepared {
-                        sequence,
-                        result: job.run(),
-                    })
-                })
-                .is_some()
-            });
-        for event in results {
+                job.map(|job| jobs.push((sequence, job))).is_some()
+            })
+        });
+        self.charge_core(node, work);
+        for (sequence, job) in jobs {
             self.statistics.count_event("queued message job");
-            let delay = self.draw_delay(self.config.max_view_delay);
+            let pool = match job {
+                MessageJob::Urgent(_) => Pool::Urgent,
+                MessageJob::ForView(_) => Pool::ForView,
+            };
+            let (result, delay) = self.run_job(node, pool, || job.run());
+            let delay = delay + self.draw_delay(self.config.max_view_delay);
+            let event = BulkEvent::Prepared { sequence, result };
             self.schedule_for(node, delay, ProcessEvent::Bulk(link, event));
         }
         Some(match next?.0 {

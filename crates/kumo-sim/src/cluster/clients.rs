@@ -514,7 +514,7 @@ impl Cluster {
             _ => node,
         };
         if !self.nodes[node].is_forked {
-            let mut lengths = self.check_published_view(reader_node)?;
+            let mut lengths = self.sample_published_view(reader_node)?;
             for (log, shown_length) in &self.nodes[node].shown.lengths {
                 let length = lengths.entry(*log).or_default();
                 *length = *shown_length.max(length);

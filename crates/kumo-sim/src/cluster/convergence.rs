@@ -308,22 +308,30 @@ impl Cluster {
                     .contains(&id.index)
             })
         };
-        let result = self.checker.check_confirmed_history(&view).and_then(|()| {
-            let own_writes = self
-                .checker
-                .ledger
-                .writes
-                .iter()
-                .filter(|write| write.node == node);
-            own_writes
-                .filter(|write| write.can_retry)
-                .try_for_each(|write| match write.state {
-                    WriteState::Saved(id) if !is_blocked(id) => {
-                        self.checker.check_receipt(&view, id)
-                    }
-                    _ => Ok(()),
-                })
-        });
+        let pruned_stride = self
+            .config
+            .resources
+            .as_ref()
+            .map_or(1, |resources| resources.scale);
+        let result = self
+            .checker
+            .check_confirmed_history(&view, pruned_stride.into())
+            .and_then(|()| {
+                let own_writes = self
+                    .checker
+                    .ledger
+                    .writes
+                    .iter()
+                    .filter(|write| write.node == node);
+                own_writes
+                    .filter(|write| write.can_retry)
+                    .try_for_each(|write| match write.state {
+                        WriteState::Saved(id) if !is_blocked(id) => {
+                            self.checker.check_receipt(&view, id)
+                        }
+                        _ => Ok(()),
+                    })
+            });
         // After a fast-forward, a node fetches its own receipts.
         if matches!(result, Err(CheckError::Read(ViewError::Pruned(_)))) {
             return Ok(false);

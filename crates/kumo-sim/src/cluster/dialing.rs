@@ -12,7 +12,7 @@ use kumo_sync::topology::{
     Action, Address, AddressSource, CloneDetector, Lane, LinkId, LinkKind, MemberSet, ObservedKeys,
     Responsiveness, SiteId, Status, Topology,
 };
-use rand::RngExt;
+use rand::{RngExt, seq::SliceRandom};
 
 use super::bulk_jobs::BulkEvent;
 use super::events::{Event, ProcessEvent};
@@ -81,7 +81,7 @@ fn parse_address(address: &Address) -> NodeId {
 }
 
 impl Cluster {
-    fn get_site(&self, node: NodeId) -> SiteId {
+    pub(super) fn get_site(&self, node: NodeId) -> SiteId {
         let camp_count = self.config.camp_count.map_or(1, usize::from);
         let device = node.checked_sub(self.config.hub_count);
         SiteId(device.map_or(node, |device| self.config.hub_count + device % camp_count) as u64)
@@ -91,7 +91,9 @@ impl Cluster {
     fn get_round_trip(&self, [first, second]: [NodeId; 2]) -> Duration {
         match self.get_site(first) == self.get_site(second) {
             true => Duration::from_millis(2),
-            false => 2 * self.config.network.max_delay,
+            false => {
+                2 * (self.find_path_delay([first, second])).unwrap_or(self.config.network.max_delay)
+            }
         }
     }
 
@@ -140,7 +142,15 @@ impl Cluster {
             self.detect_silence(link);
         }
         for node in 0..self.nodes.len() {
-            for target in 0..self.nodes.len() {
+            let mut targets = Vec::from_iter(0..self.nodes.len());
+            if self.config.resources.is_some() {
+                // Otherwise every returning camp would reach hub 0 first.
+                targets.retain(|target| {
+                    (self.get_router(node)).is_some_and(|router| router.dials.contains_key(target))
+                });
+                targets.shuffle(&mut self.random);
+            }
+            for target in targets {
                 self.update_dial(node, target)?;
             }
         }

@@ -11,9 +11,11 @@ use kumo_sync::topology::LinkId;
 use kumo_view::{Step, ViewKind};
 use rand::RngExt;
 
+use super::bandwidth::Signal;
 use super::bulk_jobs::BulkEvent;
 use super::dialing::RouterEvent;
 use super::network::Packet;
+use super::threads::Pool;
 use super::topology::UPDATE_INTERVAL;
 use super::{Cluster, NodeId};
 use crate::Violation;
@@ -24,6 +26,8 @@ use crate::violation::{ensure, violation};
 const STEP_DURATION: Duration = Duration::from_micros(20);
 /// A replica that asks this many times in a row to run again at once is in a busy loop.
 const MAX_SPIN_COUNT: u32 = 20_000;
+/// How often a cluster with resources compares a published view with a replay.
+const REPLAY_INTERVAL: Duration = Duration::from_millis(500);
 /// The error of every call of a crashed disk.
 const CRASH_ERROR: &str = "simulated crash";
 
@@ -32,6 +36,7 @@ pub(crate) enum Event {
     UpdateTopology,
     /// The next packet of a link's direction and lane may have arrived.
     Deliver(LinkId, Packet),
+    Signal(LinkId, Signal),
     /// An event for a node's process with the given id.
     Process(NodeId, u64, ProcessEvent),
 }
@@ -39,10 +44,14 @@ pub(crate) enum Event {
 #[derive(Debug)]
 pub(crate) enum ProcessEvent {
     Input(Input),
+    /// An input from the bulk inbox, within the core thread's step for a [`Self::Bulk`].
+    Delivery(Input),
     Advance,
+    /// A long step of the core thread has ended.
+    ResumeCore,
     StepView,
     RunSync(SyncJob),
-    RunJob(Job),
+    RunJob(Pool, Job),
     Router(RouterEvent),
     Bulk(LinkId, BulkEvent),
 }
@@ -72,6 +81,7 @@ impl Cluster {
                 }
                 Event::UpdateTopology => self.update_topology(),
                 Event::Deliver(link, packet) => self.deliver_packet(link, packet)?,
+                Event::Signal(link, signal) => self.handle_signal(link, signal),
                 Event::Process(node, id, event) => {
                     if self.nodes[node]
                         .process
@@ -137,8 +147,12 @@ impl Cluster {
             backlog.push(event);
             return Ok(());
         }
+        let Some(event) = self.queue_core_event(node, event) else {
+            return Ok(());
+        };
+        let process = self.nodes[node].process.as_mut().expect("the node runs");
         match event {
-            ProcessEvent::Input(input) => {
+            ProcessEvent::Input(input) | ProcessEvent::Delivery(input) => {
                 process.spin_count = 0;
                 let job = match &input {
                     Input::Message { link, bytes } if process.router.is_none() => {
@@ -147,19 +161,21 @@ impl Cluster {
                     _ => None,
                 };
                 let input = job.map_or(input, |job| Input::JobFinished(job.run()));
-                process.replica.handle(time, input);
+                self.run_on_core(node, |replica| replica.handle(time, input));
                 // Otherwise further inputs may arrive first, as in a burst.
                 if self.random.random_bool(0.8) {
-                    process.replica.advance(time);
+                    self.run_on_core(node, |replica| replica.advance(time));
                 }
             }
+            ProcessEvent::ResumeCore => return self.resume_core(node),
             ProcessEvent::Router(event) => return self.handle_router_event(node, event),
             ProcessEvent::Bulk(link, event) => return self.handle_bulk_event(node, link, event),
             ProcessEvent::Advance => {
                 if process.advance_at.take_if(|at| *at <= self.now).is_none() {
                     return Ok(());
                 }
-                process.replica.advance(time);
+                self.run_on_core(node, |replica| replica.advance(time));
+                let process = self.get_process(node);
                 let is_spinning = process.replica.next_deadline() <= time.monotonic;
                 process.spin_count = if is_spinning {
                     process.spin_count + 1
@@ -176,7 +192,7 @@ impl Cluster {
                 if process.view_step_at.take_if(|at| *at <= self.now).is_none() {
                     return Ok(());
                 }
-                let step = process.worker.step(time.monotonic);
+                let step = self.step_view(node, time.monotonic);
                 return self.finish_step(node, step);
             }
             ProcessEvent::RunSync(job) => {
@@ -184,9 +200,10 @@ impl Cluster {
                 let delay = self.draw_delay(self.config.max_sync_delay);
                 self.schedule_for(node, delay, input);
             }
-            ProcessEvent::RunJob(job) => {
-                let input = ProcessEvent::Input(Input::JobFinished(job.run()));
-                self.schedule_for(node, STEP_DURATION, input);
+            ProcessEvent::RunJob(pool, job) => {
+                let (result, delay) = self.run_job(node, pool, || job.run());
+                let input = ProcessEvent::Input(Input::JobFinished(result));
+                self.schedule_for(node, STEP_DURATION + delay, input);
             }
         }
         self.finish_step(node, Step::Busy)
@@ -202,7 +219,11 @@ impl Cluster {
         let add_context = |violation: Violation| violation.at_node(node);
         self.check_storage(node).map_err(add_context)?;
         self.record_synced_changes(node);
-        while let Some(output) = self.get_process(node).replica.poll_output() {
+        let now = self.now;
+        while let process = self.get_process(node)
+            && !process.threads.is_core_busy(now)
+            && let Some(output) = process.replica.poll_output()
+        {
             self.handle_output(node, output).map_err(add_context)?;
         }
         if self
@@ -210,10 +231,11 @@ impl Cluster {
             .is_view_published
             .swap(false, Ordering::Relaxed)
         {
-            self.check_published_view(node).map_err(add_context)?;
+            self.sample_published_view(node).map_err(add_context)?;
+            let delay = self.get_process(node).threads.get_view_delay(now);
             self.schedule_for(
                 node,
-                STEP_DURATION,
+                STEP_DURATION + delay,
                 ProcessEvent::Input(Input::ViewPublished),
             );
         }
@@ -235,6 +257,36 @@ impl Cluster {
             self.stop_node(node, false);
         }
         Ok(())
+    }
+
+    /// Like [`Self::check_published_view`]. A cluster with resources has tails too long to replay for each view, so it
+    /// checks only the confirmed part of most.
+    pub(super) fn sample_published_view(
+        &mut self,
+        node: NodeId,
+    ) -> Result<kumo_order::reference::Lengths, Violation> {
+        let view = match self.config.resources.is_some() && self.now < self.next_replay_at {
+            true => self
+                .get_view(node)
+                .and_then(|view| view.read(ViewKind::Latest)),
+            false => None,
+        };
+        let Some(view) = view else {
+            self.next_replay_at = self.now + REPLAY_INTERVAL;
+            return self.check_published_view(node);
+        };
+        self.checker.check_confirmed_digest(&view)?;
+        let graph = self.get_storage(node).and_then(|storage| storage.graph());
+        let logs = graph.into_iter().flat_map(|graph| graph.iter_logs());
+        let logs =
+            (logs.map(|(log, ..)| log)).chain(view.chain().logs().iter().map(|(log, _)| log));
+        let lengths = logs
+            .map(|log| (log, view.get_log_length(&log)))
+            .collect::<kumo_order::reference::Lengths>();
+        let shown = &mut self.nodes[node].shown;
+        shown.check_confirmed_length(view.confirmed_length())?;
+        shown.extend_lengths(lengths.clone());
+        Ok(lengths)
     }
 
     /// Checks the view of `node` against the promises, and returns its log lengths if it has one.
@@ -357,11 +409,11 @@ impl Cluster {
             }
             Output::Job(job) => {
                 let delay = self.draw_delay(self.config.max_view_delay);
-                self.schedule_for(node, delay, ProcessEvent::RunJob(job));
+                self.schedule_for(node, delay, ProcessEvent::RunJob(Pool::Background, job));
             }
             Output::Compute(job) => {
                 let delay = self.draw_delay(self.config.max_sync_delay);
-                self.schedule_for(node, delay, ProcessEvent::RunJob(job));
+                self.schedule_for(node, delay, ProcessEvent::RunJob(Pool::Urgent, job));
             }
             Output::Reply { id, reply } => self.handle_reply(node, id, reply)?,
             Output::MembershipChanged(members) => {
@@ -398,6 +450,7 @@ impl Cluster {
             Step::Busy => Some(view_delay + process.view_delay),
             Step::Idle { deadline } => deadline.and_then(to_delay),
         };
+        let view_delay = view_delay.map(|delay| delay.max(process.threads.get_view_delay(now)));
         let reschedule = |scheduled_at: &mut Option<Duration>, delay: Option<Duration>| {
             let time = now.checked_add(delay?)?;
             scheduled_at.is_none_or(|at| time < at).then(|| {

@@ -1,5 +1,6 @@
 //! Nodes, a network and a clock in one thread.
 
+mod bandwidth;
 mod bulk_jobs;
 mod clients;
 mod convergence;
@@ -14,7 +15,9 @@ mod node;
 mod operator;
 mod shown;
 mod stalls;
+mod threads;
 mod topology;
+mod usage;
 
 use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -40,6 +43,7 @@ use events::Event;
 pub use lifecycle::Backup;
 use network::Network;
 use node::{Node, Process};
+pub(crate) use usage::{NodeUsage, Usage};
 
 /// The index of a node. A clone of a node gets the next free one.
 pub type NodeId = usize;
@@ -95,6 +99,9 @@ pub struct Cluster {
     pub(crate) nodes: Vec<Node>,
     pub(crate) checker: Checker,
     pub(crate) statistics: Statistics,
+    pub(crate) usage: Usage,
+    /// In a cluster with resources, when a published view is next compared with a replay.
+    next_replay_at: Duration,
     /// Whether the run ends with `confirm_blocked_writes`.
     pub(crate) ends_with_waivers: bool,
     database: DatabaseId,
@@ -149,6 +156,8 @@ impl Cluster {
             config,
             nodes,
             statistics: Statistics::default(),
+            usage: Usage::new(node_count),
+            next_replay_at: Duration::ZERO,
             ends_with_waivers: false,
             network: Network::default(),
             topology_seed: random.random(),

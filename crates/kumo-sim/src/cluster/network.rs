@@ -11,6 +11,7 @@ use kumo_sync::replication::{Envelope, Message};
 use kumo_sync::topology::{Lane, LinkId, LinkKind, Responsiveness, Status};
 use rand::RngExt;
 
+use super::bandwidth::{Sender, SiteQueues};
 use super::dialing::RouterEvent;
 use super::events::{Event, ProcessEvent};
 use super::{Cluster, NodeId};
@@ -32,6 +33,7 @@ pub(crate) struct Network {
     shared_uplinks: BTreeMap<NodeId, (u32, Duration)>,
     /// The extra delay of the messages to and from each congested node.
     queue_delays: BTreeMap<NodeId, Duration>,
+    pub site_queues: SiteQueues,
 }
 
 #[derive(Debug)]
@@ -43,6 +45,8 @@ pub(crate) struct Link {
     pub closes_at: Option<Duration>,
     /// The messages for each end and lane, with their arrival times.
     pub queues: [[VecDeque<(Duration, Bytes)>; 2]; 2],
+    /// On a limited path, what has yet to be written or acknowledged towards each end.
+    pub senders: [Sender; 2],
     /// The topology's statuses for each end. They arrive before any message.
     pub statuses: [VecDeque<Status>; 2],
     /// When packets last passed in both directions.
@@ -165,6 +169,7 @@ impl Cluster {
             kinds,
             closes_at: None,
             queues: Default::default(),
+            senders: Default::default(),
             statuses: Default::default(),
             usable_at: self.now,
             responsiveness: Responsiveness::Responsive,
@@ -208,6 +213,9 @@ impl Cluster {
             && (lane, nodes[end]) == (Lane::Bulk, last_device)
         {
             return;
+        }
+        if self.has_limited_path(nodes) {
+            return self.transmit_message(link, end, lane, bytes);
         }
         let mut copy_count = 1;
         if self
@@ -272,7 +280,7 @@ impl Cluster {
             )?;
         }
         while let Some((sender, receiver, bytes)) = self.take_message(link, &mut packet) {
-            if lane == Lane::Bulk {
+            if lane == Lane::Bulk && !self.has_limited_path([sender, receiver]) {
                 let input = Input::BulkDrained {
                     link,
                     byte_count: bytes.len(),

@@ -21,12 +21,15 @@ use super::events::ProcessEvent;
 use super::lost_entries::Holdings;
 use super::operator::DiskLoss;
 use super::shown::ShownState;
+use super::threads::Threads;
 use crate::checker::{DestroyedEntries, StoredBranches};
 use crate::view_disk::ViewDisk;
 use crate::{ClusterConfig, WriteId};
 
 /// The wall clock of a node with no offset when the simulation starts.
 const START_WALL_CLOCK_MS: i64 = 1_800_000_000_000;
+/// The fewest real entries for which a replica starts a job.
+const MIN_JOB_ENTRIES: u32 = 4096;
 
 pub(crate) struct Node {
     pub name: String,
@@ -96,6 +99,7 @@ pub(crate) struct Process {
     /// Present if the cluster has camps.
     pub router: Option<Router>,
     pub bulk_inbox: BulkInbox<(), JobResult>,
+    pub threads: Threads,
     /// An additional delay of each step of the view.
     pub view_delay: Duration,
     /// The events that wait while the process is paused.
@@ -221,8 +225,10 @@ impl Node {
         if config.allows_growth_past_plan {
             replica.allow_growth_past_plan();
         }
-        // Half of the processes treat nearly every batch and pack as large.
-        if id % 2 == 1 {
+        if let Some(resources) = &config.resources {
+            replica.set_min_job_entries(MIN_JOB_ENTRIES / resources.scale);
+        } else if id % 2 == 1 {
+            // Half of the processes treat nearly every batch and pack as large.
             replica.set_min_job_entries(1);
         }
         Ok(Process {
@@ -241,6 +247,7 @@ impl Node {
             members: None,
             router: None,
             bulk_inbox: BulkInbox::default(),
+            threads: Threads::default(),
             view_delay: Duration::ZERO,
             backlog: None,
             advance_at: None,
