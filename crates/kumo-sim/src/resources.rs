@@ -38,6 +38,10 @@ pub struct SiteLink {
 pub struct Resources {
     /// A simulated entry takes the processor time of this many real ones.
     pub scale: u32,
+    /// The admission window of all hubs together.
+    pub window_credits: u64,
+    /// The most entry bytes of a batch from a camp.
+    pub max_upload_bytes: usize,
     /// The link of each hub, and then of each camp.
     pub site_links: Vec<SiteLink>,
 }

@@ -207,6 +207,11 @@ impl Replica {
         self.replicator.set_admission_window(entry_count);
     }
 
+    /// Lowers the entry bytes of an uploaded batch, so that a simulation's batches fit its admission window.
+    pub fn set_max_upload_bytes(&mut self, byte_count: usize) {
+        self.replicator.set_max_upload_bytes(byte_count);
+    }
+
     /// Replaces the default settings. Call it before the view's worker runs.
     pub fn set_snapshot_config(&mut self, config: SnapshotConfig) {
         self.snapshots.set_config(config);

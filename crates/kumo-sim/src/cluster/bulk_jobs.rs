@@ -66,6 +66,7 @@ impl Cluster {
             self.statistics.count_event("queued message job");
             let pool = match job {
                 MessageJob::Urgent(_) => Pool::Urgent,
+                MessageJob::ForAdmission(_) => Pool::ForAdmission,
                 MessageJob::ForView(_) => Pool::ForView,
             };
             let (result, delay) = self.run_job(node, pool, || job.run());

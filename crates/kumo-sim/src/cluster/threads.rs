@@ -22,6 +22,7 @@ const CORE_TOLERANCE: Duration = Duration::from_micros(500);
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Pool {
     Urgent,
+    ForAdmission,
     ForView,
     Background,
 }
@@ -32,8 +33,9 @@ pub(crate) struct Threads {
     core: Duration,
     view: Duration,
     urgent: [Duration; URGENT_THREAD_COUNT],
-    for_view: Duration,
-    background: Duration,
+    for_admission: [Duration; URGENT_THREAD_COUNT / 2],
+    for_view: [Duration; 1],
+    background: [Duration; 1],
     /// The events that wait for the core thread.
     core_queue: VecDeque<ProcessEvent>,
     /// Whether a [`ProcessEvent::ResumeCore`] is scheduled.
@@ -157,11 +159,13 @@ impl Cluster {
         };
         let now = self.now;
         let threads = &mut self.get_process(node).threads;
-        let idle_at = match pool {
-            Pool::Urgent => (threads.urgent.iter_mut().min()).expect("the pool has threads"),
+        let clocks: &mut [Duration] = match pool {
+            Pool::Urgent => &mut threads.urgent,
+            Pool::ForAdmission => &mut threads.for_admission,
             Pool::ForView => &mut threads.for_view,
             Pool::Background => &mut threads.background,
         };
+        let idle_at = clocks.iter_mut().min().expect("a pool has threads");
         *idle_at = now.max(*idle_at) + cost;
         (result, *idle_at - now)
     }

@@ -9,7 +9,7 @@ use super::timeline::Timeline;
 use super::workload::PACKED_ENTRY_BYTES;
 use super::{HubFault, OverloadScenario};
 use crate::cluster::NodeUsage;
-use crate::{Cluster, Property, Statistics, Violation};
+use crate::{Cluster, Property, Resources, Statistics, Violation};
 
 pub(crate) const MAX_CORE_STEP: Duration = Duration::from_millis(50);
 /// How soon after a fault the throughput must be back, and the longest that confirmation may stand still.
@@ -113,6 +113,7 @@ impl OverloadReport {
         let (hubs, devices) = cluster.usage.nodes.split_at(scenario.hub_count);
         let run = Run {
             scenario,
+            resources: scenario.build_resources(),
             timeline,
             hubs,
             devices,
@@ -305,6 +306,7 @@ impl fmt::Display for OverloadReport {
 /// What a finished run has recorded.
 struct Run<'a> {
     scenario: &'a OverloadScenario,
+    resources: Resources,
     timeline: &'a Timeline,
     hubs: &'a [NodeUsage],
     devices: &'a [NodeUsage],
@@ -351,7 +353,7 @@ impl Run<'_> {
 
     /// The time that the slowest stage needs for all entries: a hub's view, a hub's uplink, or a camp's uplink.
     fn compute_min_duration(&self) -> Duration {
-        let resources = self.scenario.build_resources();
+        let resources = &self.resources;
         let (hub_links, camp_links) = resources.site_links.split_at(self.hubs.len());
         let to_duration = |entry_count: u64, rate: u64| {
             Duration::from_millis(entry_count * PACKED_ENTRY_BYTES * 1000 / rate)

@@ -4,14 +4,16 @@ use std::fmt;
 use std::num::NonZeroUsize;
 use std::time::Duration;
 
+use kumo_sync::replication::admission::DEFAULT_WINDOW_ENTRIES;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+use super::workload::ENTRY_SIZE_RATIO;
 use crate::config::choose;
 use crate::{ClusterConfig, Defect, Resources, SiteLink};
 
-/// The real entries that all hubs together may store unconfirmed.
-const WINDOW_ENTRIES: u64 = 360_000;
+/// The entry bytes of the largest real batch from a camp.
+const UPLOAD_BATCH_BYTES: usize = 1 << 20;
 /// About 100 times the events of a large run.
 const MAX_EVENT_COUNT: u64 = 200_000_000;
 /// The bytes per second of 1 Mbit/s.
@@ -111,9 +113,14 @@ impl OverloadScenario {
         }
     }
 
-    /// The simulated entries that all hubs together may store unconfirmed.
+    /// The simulated entries that all hubs together may admit.
     pub(super) fn get_window_entries(&self) -> u64 {
-        WINDOW_ENTRIES / u64::from(self.scale)
+        DEFAULT_WINDOW_ENTRIES / u64::from(self.scale)
+    }
+
+    /// The divisor of the limits on the bytes of entries.
+    fn get_byte_scale(&self) -> usize {
+        self.scale as usize / ENTRY_SIZE_RATIO
     }
 
     pub(super) fn build_resources(&self) -> Resources {
@@ -128,6 +135,8 @@ impl OverloadScenario {
         let hub_links = (0..self.hub_count).map(build_hub_link);
         Resources {
             scale: self.scale,
+            window_credits: self.get_window_entries() * ENTRY_SIZE_RATIO as u64,
+            max_upload_bytes: UPLOAD_BATCH_BYTES / self.get_byte_scale(),
             site_links: hub_links.chain(self.camp_links.iter().copied()).collect(),
         }
     }
@@ -142,7 +151,7 @@ impl OverloadScenario {
         config.max_event_count = MAX_EVENT_COUNT;
         config.network.max_delay = Duration::from_millis(1);
         let scale = self.scale as usize;
-        let byte_scale = scale / super::workload::ENTRY_SIZE_RATIO;
+        let byte_scale = self.get_byte_scale();
         config.storage.tail_memory_bytes /= byte_scale;
         config.storage.block_cache_bytes /= byte_scale;
         config.view.overlay_bytes /= byte_scale;

@@ -9,7 +9,7 @@ pub(super) const ENTRY_SIZE_RATIO: usize = 2;
 /// About the bytes of an entry in a large batch.
 pub(super) const PACKED_ENTRY_BYTES: u64 = 60;
 const KEY_COUNT: u32 = 200;
-const MAX_WRITE_OPERATIONS: u64 = 100;
+const MAX_WRITE_OPERATIONS: u64 = 50;
 
 /// Sends `entry_count` operations to `node`, in as few writes as [`MAX_WRITE_OPERATIONS`] allows.
 pub(super) fn write_entries(

@@ -145,13 +145,20 @@ impl EntryExchange {
         session.early_batch_count += 1;
         let (mut rest, upload) = (missing.clone(), &mut session.upload);
         let min_entry_count = self.min_stream_entries.unwrap_or(MIN_STREAM_ENTRIES);
+        let limit = self.max_upload_bytes.unwrap_or(usize::MAX);
         if upload.is_preferred(now, peers, link, &rest, min_entry_count) {
             let may_split = self.uplink_batch_size.allows_split_runs();
-            (self.encode_tasks)
-                .extend(upload.create_task(now, link, local, &mut rest, max_bytes, may_split));
+            (self.encode_tasks).extend(upload.create_task(
+                now,
+                link,
+                local,
+                &mut rest,
+                max_bytes.min(limit),
+                may_split,
+            ));
             session.early_pending = rest.clone();
         } else if session.early_batch_count == 1
-            && let Some(batch) = local.take_batch(&mut rest, EARLY_BATCH_BYTES)
+            && let Some(batch) = local.take_batch(&mut rest, EARLY_BATCH_BYTES.min(limit))
         {
             peers.send(link, &Message::Batch(batch));
         }

@@ -237,7 +237,8 @@ impl EntryExchange {
                 {
                     MIN_UPLINK_BATCH_BYTES
                 }
-                true if is_uplink => self.uplink_batch_size.byte_count,
+                true if is_uplink => (self.uplink_batch_size.byte_count)
+                    .min(self.max_upload_bytes.unwrap_or(usize::MAX)),
                 true => UPLOAD_BATCH_BYTES,
                 false => BATCH_BYTES,
             };
