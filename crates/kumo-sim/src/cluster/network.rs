@@ -215,7 +215,10 @@ impl Cluster {
             return;
         }
         if self.has_limited_path(nodes) {
-            return self.transmit_message(link, end, lane, bytes);
+            for _ in 0..self.count_defective_copies(nodes, lane, &bytes) {
+                self.transmit_message(link, end, lane, bytes.clone());
+            }
+            return;
         }
         let mut copy_count = 1;
         if self
@@ -261,6 +264,18 @@ impl Cluster {
                 Duration::ZERO,
                 ProcessEvent::Input(Input::BulkDrained { link, byte_count }),
             );
+        }
+    }
+
+    /// How often a message on a limited path is sent. Only a defect makes that other than once.
+    fn count_defective_copies(&self, nodes: [NodeId; 2], lane: Lane, bytes: &[u8]) -> usize {
+        let is_mesh = nodes.iter().all(|node| *node < self.config.hub_count);
+        match self.config.defect {
+            Some(Defect::RepeatedMeshMessages) if is_mesh && lane == Lane::Bulk => 4,
+            Some(Defect::DroppedVotes) if (12..22).contains(&self.now.as_secs()) => {
+                usize::from(!matches!(Message::decode(bytes), Ok(Message::Confirmer(_))))
+            }
+            _ => 1,
         }
     }
 

@@ -12,7 +12,7 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::cluster::Usage;
 use crate::run::catch_panic;
-use crate::{Cluster, NodeId, Violation};
+use crate::{Cluster, Defect, NodeId, Violation};
 pub(crate) use invariants::MAX_CORE_STEP;
 pub use invariants::{Invariant, OverloadReport};
 pub use scenario::{HubFault, OverloadScenario};
@@ -87,6 +87,10 @@ impl Merge<'_> {
         self.cluster.heal_network();
         if scenario.fault == Some(HubFault::Split) {
             self.split_fleet();
+        }
+        if scenario.defect == Some(Defect::DelayedView) {
+            let device = self.cluster.nodes.len() - 1;
+            self.cluster.set_view_delay(device, Duration::from_secs(1));
         }
         self.cluster.usage = Usage::new(self.cluster.nodes.len());
         self.timeline = Timeline::new(&self.cluster, scenario.backlogs.iter().sum());

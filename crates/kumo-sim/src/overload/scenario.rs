@@ -135,7 +135,10 @@ impl OverloadScenario {
         let hub_links = (0..self.hub_count).map(build_hub_link);
         Resources {
             scale: self.scale,
-            window_credits: self.get_window_entries() * ENTRY_SIZE_RATIO as u64,
+            window_credits: match self.defect {
+                Some(Defect::UnlimitedAdmission) => DEFAULT_WINDOW_ENTRIES,
+                _ => self.get_window_entries() * ENTRY_SIZE_RATIO as u64,
+            },
             max_upload_bytes: UPLOAD_BATCH_BYTES / self.get_byte_scale(),
             site_links: hub_links.chain(self.camp_links.iter().copied()).collect(),
         }

@@ -30,6 +30,7 @@ mod many_logs;
 mod membership;
 mod mirror;
 mod ordering;
+mod overload;
 mod own_writes;
 mod quorum_echo;
 mod range_waivers;

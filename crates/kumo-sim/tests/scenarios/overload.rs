@@ -1,0 +1,150 @@
+//! A small fleet whose camps all return at once. `kumo-sim --overload` runs larger ones.
+
+use std::sync::LazyLock;
+use std::time::Duration;
+
+use kumo_sim::{Defect, HubFault, Invariant, OverloadReport, OverloadScenario, SiteLink};
+
+use crate::support::TestResult;
+
+/// The invariants that hold today. Each other one has a `known_issue_*` test.
+const HELD_INVARIANTS: [Invariant; 6] = [
+    Invariant::BoundedTail,
+    Invariant::NoFalseOutage,
+    Invariant::LinearWork,
+    Invariant::ControlFirst,
+    Invariant::BalancedEgress,
+    Invariant::Recovery,
+];
+
+static PLAIN_REPORT: LazyLock<OverloadReport> = LazyLock::new(|| build_scenario().run().unwrap());
+
+/// Five hubs and six camps, with backlogs of eight admission windows.
+fn build_scenario() -> OverloadScenario {
+    let build_link = |upload_rate, download_rate, delay_ms| SiteLink {
+        upload_rate,
+        download_rate: Some(download_rate),
+        delay: Duration::from_millis(delay_ms),
+    };
+    let mut camp_links = vec![build_link(1_250_000, 6_250_000, 20); 5];
+    camp_links.push(build_link(64_000, 250_000, 275));
+    OverloadScenario {
+        seed: 0,
+        hub_count: 5,
+        hub_upload_rate: 1_000_000,
+        camp_links,
+        backlogs: vec![4000, 3000, 2000, 1500, 1000, 600, 200],
+        flood_rate: 0,
+        scale: 256,
+        fault: None,
+        defect: None,
+    }
+}
+
+fn check_report(report: &OverloadReport) -> TestResult {
+    println!("{report}");
+    (HELD_INVARIANTS.iter()).try_for_each(|invariant| report.check_invariant(*invariant))
+}
+
+fn check_fault(fault: HubFault) -> TestResult {
+    let scenario = OverloadScenario {
+        fault: Some(fault),
+        ..build_scenario()
+    };
+    check_report(&scenario.run()?)
+}
+
+fn check_defect_is_found(defect: Defect, invariants: &[Invariant]) -> TestResult {
+    let scenario = OverloadScenario {
+        defect: Some(defect),
+        ..build_scenario()
+    };
+    let report = scenario.run()?;
+    for invariant in invariants {
+        let result = report.check_invariant(*invariant);
+        assert!(
+            result.is_err(),
+            "{invariant:?} holds with {defect:?}: {report}"
+        );
+    }
+    Ok(())
+}
+
+#[test]
+fn hubs_merge_all_returning_camps() -> TestResult {
+    check_report(&PLAIN_REPORT)
+}
+
+#[test]
+fn a_merge_continues_after_a_pause_of_a_majority() -> TestResult {
+    check_fault(HubFault::PausedMajority(Duration::from_millis(1800)))
+}
+
+#[test]
+fn a_merge_continues_without_the_leader_and_another_hub() -> TestResult {
+    check_fault(HubFault::LostMinority)
+}
+
+#[test]
+fn a_split_heals_during_a_merge() -> TestResult {
+    check_fault(HubFault::Split)
+}
+
+#[test]
+#[should_panic(expected = "Recovery")]
+fn known_issue_a_hub_with_a_slow_uplink_slows_a_merge() {
+    check_fault(HubFault::SlowUplink).unwrap();
+}
+
+#[test]
+fn an_overload_run_is_reproducible() -> TestResult {
+    assert_eq!(build_scenario().run()?, *PLAIN_REPORT);
+    Ok(())
+}
+
+#[test]
+fn unlimited_admission_is_found() -> TestResult {
+    check_defect_is_found(Defect::UnlimitedAdmission, &[Invariant::BoundedTail])
+}
+
+#[test]
+fn dropped_votes_are_found() -> TestResult {
+    let invariants = [Invariant::NoFalseOutage, Invariant::Recovery];
+    check_defect_is_found(Defect::DroppedVotes, &invariants)
+}
+
+#[test]
+fn jobs_on_the_core_thread_are_found() -> TestResult {
+    check_defect_is_found(Defect::JobsOnCoreThread, &[Invariant::BoundedSteps])
+}
+
+#[test]
+fn an_ignored_send_window_is_found() -> TestResult {
+    check_defect_is_found(Defect::IgnoredSendWindow, &[Invariant::ControlFirst])
+}
+
+#[test]
+fn repeated_mesh_messages_are_found() -> TestResult {
+    check_defect_is_found(Defect::RepeatedMeshMessages, &[Invariant::BalancedEgress])
+}
+
+#[test]
+fn a_delayed_view_is_found() -> TestResult {
+    check_defect_is_found(Defect::DelayedView, &[Invariant::SnapshotPreempts])
+}
+
+#[test]
+#[should_panic(expected = "BoundedSteps")]
+fn known_issue_a_core_step_takes_long() {
+    PLAIN_REPORT
+        .check_invariant(Invariant::BoundedSteps)
+        .unwrap();
+}
+
+#[test]
+#[should_panic(expected = "SnapshotPreempts")]
+fn known_issue_a_stored_snapshot_waits_for_the_view() {
+    PLAIN_REPORT
+        .check_invariant(Invariant::SnapshotPreempts)
+        .unwrap();
+}
