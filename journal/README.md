@@ -8,6 +8,7 @@ directory and give it a line here. `scripts/check_links.py` checks that.
 
 - [Where the time goes in release 0.4.0, on 163 machines](merge/where-the-time-goes-0.4.0.md): one truck, and every camp at once, beside their limits
 - [Why the hubs of release 0.4.0 collapse when all camps return](merge/collapse-0.4.0.md): the causal chain, each prototype's gain, and eight invariants
+- [Finding the collapse in the simulator](merge/overload-simulation.md): costs for computing and sending, and the checkers of the eight invariants
 - [Many sites return at once in release 0.4.0](merge/storm-0.4.0.md): why every camp replays the whole fleet's backlog
 - [CPU profile of the truck merge, release 0.4.0](merge/cpu-profile-0.4.0.md): CPU time by stage, rooflines, and when the stock is final
 - [Hard cases of release 0.4.0](merge/hard-cases-0.4.0.md): recalls, protected deliveries, parked trucks, short contacts and several uplinks

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use kumo_log::work::{WorkCounts, WorkKind};
 
-/// The time of one unit of work on a real entry or row. See `journal/overload-simulation.md`.
+/// The time of one unit of work on a real entry or row. See `journal/merge/overload-simulation.md`.
 const ENTRY_COSTS: [(WorkKind, Duration); 5] = [
     (WorkKind::DecodedEntry, Duration::from_nanos(140)),
     (WorkKind::EncodedEntry, Duration::from_nanos(300)),

@@ -157,8 +157,13 @@ impl PackJobs {
             Some(Some(base)) if held_end >= base.confirmed_length() + min_count => base,
             Some(_) => return Ok(false),
         };
+        let limits = ProposalLimits {
+            max_entries: PROPOSAL_LIMITS.max_entries / context.env.checkpoint_divisor,
+            max_loose_entries: PROPOSAL_LIMITS.max_loose_entries / context.env.checkpoint_divisor,
+            ..PROPOSAL_LIMITS
+        };
         let Some(Draft { checkpoint, slices }) =
-            graph.draft_proposal(base, &PROPOSAL_LIMITS, max_lengths)?
+            graph.draft_proposal(base, &limits, max_lengths)?
         else {
             return Ok(false);
         };

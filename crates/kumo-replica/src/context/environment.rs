@@ -23,6 +23,8 @@ pub(crate) struct Environment {
     database: DatabaseId,
     accepted_takeovers: Vec<Hash>,
     min_job_entries: u64,
+    /// Divides the entries of the largest checkpoint.
+    pub checkpoint_divisor: usize,
     time: Time,
     deadline: Duration,
     random: ChaCha20Rng,
@@ -39,6 +41,7 @@ impl Environment {
             database: config.database,
             accepted_takeovers: config.accepted_takeovers.clone(),
             min_job_entries: DEFAULT_MIN_JOB_ENTRIES,
+            checkpoint_divisor: 1,
             time,
             deadline: time.monotonic,
             random: ChaCha20Rng::from_seed(config.seed),

@@ -212,6 +212,11 @@ impl Replica {
         self.replicator.set_max_upload_bytes(byte_count);
     }
 
+    /// Divides the entries of the largest checkpoint by `divisor`, for a simulation whose entries each stand for that many.
+    pub fn set_checkpoint_divisor(&mut self, divisor: usize) {
+        self.context.env.checkpoint_divisor = divisor;
+    }
+
     /// Replaces the default settings. Call it before the view's worker runs.
     pub fn set_snapshot_config(&mut self, config: SnapshotConfig) {
         self.snapshots.set_config(config);

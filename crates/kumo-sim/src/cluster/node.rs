@@ -232,6 +232,7 @@ impl Node {
             });
             replica.set_admission_window(resources.window_credits);
             replica.set_max_upload_bytes(resources.max_upload_bytes);
+            replica.set_checkpoint_divisor(resources.scale as usize);
         } else if id % 2 == 1 {
             // Half of the processes treat nearly every batch and pack as large.
             replica.set_min_job_entries(1);
