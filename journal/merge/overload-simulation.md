@@ -36,11 +36,13 @@ The old admission window was a constant, so the second run divided it by 128 in 
 | 8. The longest standstill; all confirmed, s | 5; 21.2 | **16.9; 46.4** | **40.3; 89.6** |
 | Every node has merged, s | 150 | **Never** | **Never** |
 
-So every checker fails on the old logic. `scenarios/overload.rs` also plants a defect for each but the fourth.
+So every checker fails on the old logic. `scenarios/overload.rs` also plants a defect for the invariants 1, 2, 6, 7 and 8.
 
 ## What failed
 
 - All camps first chose hub 0, because the simulator completed the dials in flight in the order of the nodes. One hub then took the whole intake, and the capacity that is computed from it excused the slow merge. The dials now complete in a random order.
 - With unscaled batches, "one batch per hub" was half of all entries, so the bound on the tail said little.
 - The final check of a device's history took two thirds of a run's real time, because it tried each pruned position. The mode skips as many positions as its scale.
+- Core steps of 50 to 165 ms on the new logic were an error of the scale: they hashed or split one batch of about 500 entries, because a run of 64 KiB and the 256 fresh writes are not scaled. A real
+  batch has 32 times as many entries, not 256 times, so the checker now takes a step at that factor. The table above has the earlier, full factor of 128. The thread's clock still advances by the full cost.
 - A planted view that never defers its tail stayed within the limit on applies, so it tests nothing and is not kept.

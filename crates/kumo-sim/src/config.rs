@@ -117,14 +117,10 @@ pub enum Defect {
     UndecidableRetry,
     /// A promotion that takes effect is answered as abandoned.
     FalseAbandonment,
-    /// Every bulk message enters the queue of its site's link at once.
-    IgnoredSendWindow,
     /// Hubs admit every backlog at once.
     UnlimitedAdmission,
     /// The messages between confirmers are lost for 10 s of an overload run's merge, on links that stay open.
     DroppedVotes,
-    /// The core thread verifies and packs entries itself.
-    JobsOnCoreThread,
     /// Every bulk message between hubs is sent four times.
     RepeatedMeshMessages,
     /// During an overload run's merge, the view of the last device waits 1 s before each step.

@@ -14,7 +14,6 @@ use kumo_transport::Window;
 use super::events::{Event, ProcessEvent};
 use super::network::Packet;
 use super::{Cluster, NodeId};
-use crate::Defect;
 
 /// The headers of IP, TCP, TLS and a frame, for each write.
 const HEADER_BYTES: usize = 80;
@@ -113,9 +112,8 @@ impl Cluster {
     /// Writes parts of the queued bulk messages while the window is open.
     fn write_bulk_messages(&mut self, link: LinkId, end: usize) {
         let nodes = self.network.links[&link].nodes;
-        let ignores_window = self.config.defect == Some(Defect::IgnoredSendWindow);
         while let sender = self.get_sender(link, end)
-            && (sender.window.is_open() || ignores_window)
+            && sender.window.is_open()
             && let Some(bytes) = sender.bulk_messages.front().cloned()
         {
             let (offset, byte_count) = (sender.offset, bytes.len());

@@ -24,7 +24,7 @@ use super::shown::ShownState;
 use super::threads::Threads;
 use crate::checker::{DestroyedEntries, StoredBranches};
 use crate::view_disk::ViewDisk;
-use crate::{ClusterConfig, Defect, WriteId};
+use crate::{ClusterConfig, WriteId};
 
 /// The wall clock of a node with no offset when the simulation starts.
 const START_WALL_CLOCK_MS: i64 = 1_800_000_000_000;
@@ -226,10 +226,7 @@ impl Node {
             replica.allow_growth_past_plan();
         }
         if let Some(resources) = &config.resources {
-            replica.set_min_job_entries(match config.defect {
-                Some(Defect::JobsOnCoreThread) => u32::MAX,
-                _ => MIN_JOB_ENTRIES / resources.scale,
-            });
+            replica.set_min_job_entries(MIN_JOB_ENTRIES / resources.scale);
             replica.set_admission_window(resources.window_credits);
             replica.set_max_upload_bytes(resources.max_upload_bytes);
             replica.set_checkpoint_divisor(resources.scale as usize);

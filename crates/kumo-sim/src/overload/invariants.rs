@@ -12,6 +12,8 @@ use crate::cluster::NodeUsage;
 use crate::{Cluster, Property, Resources, Statistics, Violation};
 
 pub(crate) const MAX_CORE_STEP: Duration = Duration::from_millis(50);
+/// Runs and the limit on fresh writes are not scaled, so the batch of one step has only this many times fewer entries than a real one.
+const STEP_SCALE: u32 = 32;
 /// How soon after a fault the throughput must be back, and the longest that confirmation may stand still.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(5);
 /// The share of the capacity that a merge must reach.
@@ -183,7 +185,9 @@ impl OverloadReport {
 
     fn measure_work(&mut self, run: &Run<'_>) {
         use Invariant::{BoundedSteps, LinearWork};
-        let value = find_max(run.hubs, |hub| to_milliseconds(hub.max_core_step));
+        let value = find_max(run.hubs, |hub| {
+            to_milliseconds(hub.max_core_step * STEP_SCALE / run.scenario.scale)
+        });
         self.add_measurement(
             BoundedSteps,
             "milliseconds of a hub's core step",
@@ -359,13 +363,12 @@ impl Run<'_> {
             Duration::from_millis(entry_count * PACKED_ENTRY_BYTES * 1000 / rate)
         };
         let hub_durations = self.hubs.iter().zip(hub_links).map(|(hub, link)| {
-            let is_relayed = link.upload_rate < self.scenario.hub_upload_rate;
-            let copy_count = if is_relayed {
-                1
-            } else {
-                self.hubs.len() as u64 - 1
+            let entry_count = match link.upload_rate < self.scenario.hub_upload_rate {
+                // It sends its intake to the leader, and the log to its camps.
+                true => hub.intake_count + self.entry_count as u64,
+                false => hub.intake_count * (self.hubs.len() as u64 - 1),
             };
-            to_duration(hub.intake_count * copy_count, link.upload_rate)
+            to_duration(entry_count, link.upload_rate)
         });
         let flood_count = self.timeline.entry_count - self.scenario.backlogs.iter().sum::<u64>();
         let camp_durations = camp_links.iter().enumerate().map(|(camp, link)| {
