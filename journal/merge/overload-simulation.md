@@ -11,7 +11,7 @@ never queued, runs had at most 5 hubs and 4 devices, and the checkers asked only
   thread that would make it. A busy core thread queues its inputs and delays its outputs. The costs per entry are estimates from [the CPU profile](cpu-profile-0.4.0.md): 140 ns to decode, 300 to encode, 160 to hash,
   3,500 in an adaptive codec, and 1,300 to apply. Ordering, the graph's bookkeeping and the disk's bandwidth cost nothing.
 - **Links.** Each site has one first-in, first-out queue per direction. The simulator runs the transport's own `Window` with pings and pongs, so a change of the window changes the runs.
-- **Scale.** One entry stands for 128 or 256. Processor costs are multiplied by that. The tail's memory, the block cache, the admission window, uploaded batches, checkpoints, view steps and the snapshot interval are divided by it.
+- **Scale.** One entry stands for 128 or 256. Processor costs are multiplied by that. The tail's memory, the block cache, the admission window, batches, checkpoints, view steps and the snapshot interval are divided by it.
 
 | Option for the network's scale | Result |
 | --- | --- |
@@ -22,7 +22,7 @@ never queued, runs had at most 5 hubs and 4 devices, and the checkers asked only
 ## The collapse on the logic of 98b94b5d
 
 These runs had only the counters and the simulator added to 98b94b5d. Seed 328 has 15 hubs with 8 Mbit/s each, 23 camps on geostationary links, 73,290 entries that stand for 9.4 million, and no fault.
-The old admission window was a constant, so the second run divided it by 128 in the source. Uploads and checkpoints were not scaled yet.
+The old admission window was a constant, so the second run divided it by 128 in the source. Batches and checkpoints were not scaled yet.
 
 | Seed 328 | Limit | Unchanged | Window scaled |
 | --- | --- | --- | --- |

@@ -40,8 +40,8 @@ pub struct Resources {
     pub scale: u32,
     /// The admission window of all hubs together.
     pub window_credits: u64,
-    /// The most entry bytes of a batch from a camp.
-    pub max_upload_bytes: usize,
+    /// The most entry bytes of a batch.
+    pub max_batch_bytes: usize,
     /// The link of each hub, and then of each camp.
     pub site_links: Vec<SiteLink>,
 }

@@ -207,9 +207,9 @@ impl Replica {
         self.replicator.set_admission_window(entry_count);
     }
 
-    /// Lowers the entry bytes of an uploaded batch, so that a simulation's batches fit its admission window.
-    pub fn set_max_upload_bytes(&mut self, byte_count: usize) {
-        self.replicator.set_max_upload_bytes(byte_count);
+    /// Lowers the entry bytes of a batch, so that a simulation's batches fit its admission window.
+    pub fn set_max_batch_bytes(&mut self, byte_count: usize) {
+        self.replicator.set_max_batch_bytes(byte_count);
     }
 
     /// Divides the entries of the largest checkpoint by `divisor`, for a simulation whose entries each stand for that many.

@@ -87,8 +87,8 @@ impl Replicator {
         self.exchange.set_min_stream_entries(entry_count);
     }
 
-    pub fn set_max_upload_bytes(&mut self, byte_count: usize) {
-        self.exchange.set_max_upload_bytes(byte_count);
+    pub fn set_max_batch_bytes(&mut self, byte_count: usize) {
+        self.exchange.set_max_batch_bytes(byte_count);
     }
 
     pub fn set_admission_window(&mut self, entry_count: u64) {

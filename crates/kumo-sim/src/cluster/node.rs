@@ -228,7 +228,7 @@ impl Node {
         if let Some(resources) = &config.resources {
             replica.set_min_job_entries(MIN_JOB_ENTRIES / resources.scale);
             replica.set_admission_window(resources.window_credits);
-            replica.set_max_upload_bytes(resources.max_upload_bytes);
+            replica.set_max_batch_bytes(resources.max_batch_bytes);
             replica.set_checkpoint_divisor(resources.scale as usize);
         } else if id % 2 == 1 {
             // Half of the processes treat nearly every batch and pack as large.

@@ -16,6 +16,8 @@ pub(crate) const MAX_CORE_STEP: Duration = Duration::from_millis(50);
 const STEP_SCALE: u32 = 32;
 /// How soon after a fault the throughput must be back, and the longest that confirmation may stand still.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(5);
+/// From the admission of an entry until its credit returns: five one-way delays between hubs.
+const CREDIT_CYCLE: Duration = Duration::from_millis(250);
 /// The share of the capacity that a merge must reach.
 const MIN_EFFICIENCY: f64 = 0.8;
 /// The longest time from storing a snapshot to showing it. The rows of a run take far less.
@@ -355,7 +357,7 @@ impl Run<'_> {
         longest
     }
 
-    /// The time that the slowest stage needs for all entries: a hub's view, a hub's uplink, or a camp's uplink.
+    /// The time that the slowest stage needs for all entries: a hub's view, credit or uplink, or a camp's uplink.
     fn compute_min_duration(&self) -> Duration {
         let resources = &self.resources;
         let (hub_links, camp_links) = resources.site_links.split_at(self.hubs.len());
@@ -368,7 +370,9 @@ impl Run<'_> {
                 true => hub.intake_count + self.entry_count as u64,
                 false => hub.intake_count * (self.hubs.len() as u64 - 1),
             };
-            to_duration(entry_count, link.upload_rate)
+            let share = self.scenario.get_window_entries() / self.hubs.len() as u64;
+            let credit_duration = CREDIT_CYCLE * (hub.intake_count / share) as u32;
+            to_duration(entry_count, link.upload_rate).max(credit_duration)
         });
         let flood_count = self.timeline.entry_count - self.scenario.backlogs.iter().sum::<u64>();
         let camp_durations = camp_links.iter().enumerate().map(|(camp, link)| {

@@ -139,7 +139,7 @@ impl OverloadScenario {
                 Some(Defect::UnlimitedAdmission) => DEFAULT_WINDOW_ENTRIES,
                 _ => self.get_window_entries() * ENTRY_SIZE_RATIO as u64,
             },
-            max_upload_bytes: UPLOAD_BATCH_BYTES / self.get_byte_scale(),
+            max_batch_bytes: UPLOAD_BATCH_BYTES / self.get_byte_scale(),
             site_links: hub_links.chain(self.camp_links.iter().copied()).collect(),
         }
     }

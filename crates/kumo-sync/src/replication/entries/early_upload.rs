@@ -145,7 +145,7 @@ impl EntryExchange {
         session.early_batch_count += 1;
         let (mut rest, upload) = (missing.clone(), &mut session.upload);
         let min_entry_count = self.min_stream_entries.unwrap_or(MIN_STREAM_ENTRIES);
-        let limit = self.max_upload_bytes.unwrap_or(usize::MAX);
+        let limit = self.max_batch_bytes.unwrap_or(usize::MAX);
         if upload.is_preferred(now, peers, link, &rest, min_entry_count) {
             let may_split = self.uplink_batch_size.allows_split_runs();
             (self.encode_tasks).extend(upload.create_task(

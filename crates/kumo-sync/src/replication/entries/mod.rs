@@ -73,7 +73,7 @@ pub struct EntryExchange {
     leader_upload: LeaderUpload,
     mesh_upload: Option<MeshUpload>,
     min_stream_entries: Option<u64>,
-    max_upload_bytes: Option<usize>,
+    max_batch_bytes: Option<usize>,
     /// Until when a confirmer sends its camps no further entries.
     camps_paused_until: Duration,
 }
@@ -124,9 +124,9 @@ impl EntryExchange {
         self.sessions.entry(link).or_default().is_paused = is_paused;
     }
 
-    /// Lowers the entry bytes of each batch from this device to a confirmer to `byte_count`.
-    pub fn set_max_upload_bytes(&mut self, byte_count: usize) {
-        self.max_upload_bytes = Some(byte_count);
+    /// Lowers the entry bytes of each batch to `byte_count`.
+    pub fn set_max_batch_bytes(&mut self, byte_count: usize) {
+        self.max_batch_bytes = Some(byte_count);
     }
 
     /// Records that `log` grew, by entries from `source` or by local ones.

@@ -237,11 +237,11 @@ impl EntryExchange {
                 {
                     MIN_UPLINK_BATCH_BYTES
                 }
-                true if is_uplink => (self.uplink_batch_size.byte_count)
-                    .min(self.max_upload_bytes.unwrap_or(usize::MAX)),
+                true if is_uplink => self.uplink_batch_size.byte_count,
                 true => UPLOAD_BATCH_BYTES,
                 false => BATCH_BYTES,
             };
+            let max_bytes = max_bytes.min(self.max_batch_bytes.unwrap_or(usize::MAX));
             if !is_coded {
                 let (pending, early_ranges) = (&mut session.pending, &mut session.early_ranges);
                 (session.upload).end_stream(peers, link, pending, early_ranges);
