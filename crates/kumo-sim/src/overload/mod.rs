@@ -85,7 +85,7 @@ impl Merge<'_> {
     fn run_merge(&mut self) -> Result<(), Violation> {
         let scenario = self.scenario;
         self.cluster.heal_network();
-        if scenario.fault == Some(HubFault::Split) {
+        if let Some(HubFault::Split(_)) = scenario.fault {
             self.split_fleet();
         }
         if scenario.defect == Some(Defect::DelayedView) {
@@ -99,7 +99,11 @@ impl Merge<'_> {
             self.write_new_entries()?;
             self.cluster.run_for(POLL_INTERVAL)?;
             self.timeline.record_sample(&self.cluster);
-            if self.timeline.fault.is_none() && self.timeline.confirmed_count >= fault_count {
+            let is_fault_due = match scenario.fault {
+                Some(HubFault::Split(duration)) => self.timeline.now >= duration,
+                _ => self.timeline.confirmed_count >= fault_count,
+            };
+            if self.timeline.fault.is_none() && is_fault_due {
                 self.inject_fault()?;
             }
         }
@@ -167,7 +171,7 @@ impl Merge<'_> {
                     self.cluster.stop_node(hub, false);
                 }
             }
-            Some(HubFault::Split) => self.cluster.heal_network(),
+            Some(HubFault::Split(_)) => self.cluster.heal_network(),
             Some(HubFault::SlowUplink) | None => return Ok(()),
         }
         self.timeline.fault = Some(start..self.timeline.now);

@@ -46,8 +46,8 @@ pub enum HubFault {
     LostLeader,
     /// So does the largest minority, with the leader in it.
     LostMinority,
-    /// The hubs and the camps are in two parts from the start, until a part of the backlogs is confirmed.
-    Split,
+    /// The hubs and the camps are in two parts for this long from the start.
+    Split(Duration),
     /// The last hub sends only 1 Mbit/s.
     SlowUplink,
 }
@@ -92,7 +92,7 @@ impl OverloadScenario {
             random,
             &[&CAMP_LINKS[..], &CAMP_LINKS[..1], &CAMP_LINKS[1..]],
         );
-        let pause = Duration::from_millis(choose(random, &[1000, 1800, 4000]));
+        let pause = Duration::from_millis(choose(random, &[500, 1800, 4000]));
         Self {
             seed,
             hub_count,
@@ -105,7 +105,7 @@ impl OverloadScenario {
                 2 => Some(HubFault::PausedMajority(pause)),
                 3 => Some(HubFault::LostLeader),
                 4 => Some(HubFault::LostMinority),
-                5 => Some(HubFault::Split),
+                5 => Some(HubFault::Split(pause * 4)),
                 6 => Some(HubFault::SlowUplink),
                 _ => None,
             },

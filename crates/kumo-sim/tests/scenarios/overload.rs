@@ -77,7 +77,12 @@ fn a_merge_continues_without_the_leader_and_another_hub() -> TestResult {
 
 #[test]
 fn a_split_heals_during_a_merge() -> TestResult {
-    check_fault(HubFault::Split)
+    check_fault(HubFault::Split(Duration::from_secs(16)))
+}
+
+#[test]
+fn a_short_split_heals_during_a_merge() -> TestResult {
+    check_fault(HubFault::Split(Duration::from_millis(1800)))
 }
 
 #[test]
