@@ -276,11 +276,11 @@ impl MemberReports for FleetMonitor {
     fn collect_announced_logs<'a>(
         &self,
         storage: &'a ChainStorage,
-    ) -> BTreeMap<LogId, (u64, &'a str)> {
+    ) -> BTreeMap<LogId, (u64, &'a kumo_chain::Member)> {
         let members = storage.chain().membership().members();
         let logs = members.flat_map(|member| {
             let heads = self.table.get_backlog(&member.key).iter();
-            heads.map(|head| (head.log, (head.length, member.name.as_str())))
+            heads.map(move |head| (head.log, (head.length, member)))
         });
         logs.collect()
     }

@@ -9,6 +9,7 @@ use std::{
     time::Duration,
 };
 
+use kumo_chain::Member;
 use kumo_log::{EntryId, LogId, PublicKey};
 use kumo_sync::{fetch::Backoff, replication::EntryExchange};
 
@@ -35,11 +36,11 @@ pub(crate) trait MemberReports {
     /// Whether the member `key` is in contact.
     fn is_connected(&self, key: &PublicKey) -> bool;
 
-    /// The length and the writer's name of each log of a current member that a site has announced for upload.
+    /// The length and the writer of each log of a current member that a site has announced for upload.
     fn collect_announced_logs<'a>(
         &self,
         storage: &'a ChainStorage,
-    ) -> BTreeMap<LogId, (u64, &'a str)>;
+    ) -> BTreeMap<LogId, (u64, &'a Member)>;
 }
 
 /// The time between two scans, which grows while their inputs are constant.
@@ -156,7 +157,9 @@ pub(crate) struct MissingLogs {
 struct HolderSearch<'a> {
     context: &'a Context,
     fleet: &'a dyn MemberReports,
-    announced: BTreeMap<LogId, (u64, &'a str)>,
+    announced: BTreeMap<LogId, (u64, &'a Member)>,
+    /// The other members that have been in contact, and are not now.
+    lost_members: Vec<&'a Member>,
     dependents: DependentWriters,
 }
 
@@ -167,26 +170,22 @@ impl<'a> HolderSearch<'a> {
             context,
             fleet,
             announced: fleet.collect_announced_logs(storage),
+            lost_members: Vec::from_iter((storage.chain().membership().members()).filter(
+                |member| member.key != context.env.key() && fleet.has_lost_contact(&member.key),
+            )),
             dependents: DependentWriters::new(storage),
         }
     }
 
-    /// The name of the writer of the entry `id`, if a site has announced that entry.
-    fn find_announced_writer(&self, id: EntryId) -> Option<&'a str> {
-        let &(length, name) = self.announced.get(&id.log)?;
-        (id.index < length).then_some(name)
+    /// The writer of the entry `id`, if a site has announced that entry.
+    fn find_announced_writer(&self, id: EntryId) -> Option<&'a Member> {
+        let &(length, writer) = self.announced.get(&id.log)?;
+        (id.index < length).then_some(writer)
     }
 
     /// Whether a site has announced the entry `id`, and its writer is in contact. No answer would make it waivable.
     fn is_uploading(&self, id: EntryId) -> bool {
-        self.find_announced_member(id)
-            .is_some_and(|key| self.fleet.is_connected(&key))
-    }
-
-    fn find_announced_member(&self, id: EntryId) -> Option<PublicKey> {
-        let name = self.find_announced_writer(id)?;
-        let mut members = self.context.storage.chain().membership().members();
-        Some(members.find(|member| member.name == name)?.key)
+        (self.find_announced_writer(id)).is_some_and(|writer| self.fleet.is_connected(&writer.key))
     }
 
     /// The members whose answers this node needs about `log`. A confirmer answers a device for the other devices.
@@ -311,8 +310,8 @@ impl MissingLogs {
             {
                 return Some(context.env.key());
             }
-            if let Some(key) = holders.find_announced_member(id) {
-                return Some(key);
+            if let Some(writer) = holders.find_announced_writer(id) {
+                return Some(writer.key);
             }
             if context.storage.is_confirmer(&sender) {
                 return None;
@@ -378,7 +377,6 @@ impl MissingLogs {
             peers,
             env,
         } = holders.context;
-        let HolderSearch { .. } = holders;
         let is_linked = || match storage.is_confirmer(&env.key()) {
             true => (peers.iter()).any(|(_, peer)| peer.key == member && is_reachable(peer)),
             false => peers.local_status().quorum_distance.is_some(),
@@ -406,7 +404,7 @@ impl MissingLogs {
     /// The ways to get a copy of `id`. There is none if every member that may have stored one lacks it.
     fn list_copy_remedies(&self, holders: &HolderSearch<'_>, id: EntryId) -> Vec<Remedy> {
         let upload =
-            (holders.find_announced_writer(id)).map(|name| Remedy::Upload(name.to_owned()));
+            (holders.find_announced_writer(id)).map(|writer| Remedy::Upload(writer.name.clone()));
         let members = holders.list_queried_members(&id.log).into_iter();
         let remedies = members.filter_map(|member| {
             let holder = self.find_reported_holder(holders, id, member)?;
@@ -447,12 +445,8 @@ impl MissingLogs {
     fn list_announcer_remedies(&self, holders: &HolderSearch<'_>, id: EntryId) -> Vec<Remedy> {
         let lacks_entry =
             |key| (self.answers.get(&(id, key))).is_some_and(|answer| answer.holder.is_none());
-        (holders.context.storage.chain().membership().members())
-            .filter(|member| {
-                member.key != holders.context.env.key()
-                    && holders.fleet.has_lost_contact(&member.key)
-                    && !lacks_entry(member.key)
-            })
+        (holders.lost_members.iter())
+            .filter(|member| !lacks_entry(member.key))
             .map(|member| Remedy::Contact(member.name.clone()))
             .collect()
     }
@@ -473,6 +467,8 @@ impl MissingLogs {
         if lacks_checkpoints && !context.storage.is_confirmer(&context.env.key()) {
             return writers;
         }
+        // An upload that waits for credit at another confirmer is not interrupted.
+        let is_merging = context.peers.get_fleet_backlog() > context.storage.graph().counts().held;
         for (writer, mut ids) in find_missing_entries(&context.storage, sources) {
             let Some(name) = context.storage.find_name(&writer) else {
                 continue;
@@ -480,6 +476,7 @@ impl MissingLogs {
             let is_own = writer == context.env.key();
             ids.retain(|id| is_own || self.is_reportable(context.env.now(), id));
             ids.retain(|id| !has_own_detached_entries(context, &id.log));
+            ids.retain(|id| !is_merging || !holders.is_uploading(*id));
             let mut logs_by_remedy = BTreeMap::<_, Vec<_>>::new();
             for id in ids {
                 let remedy = match (is_own && has_quorum)
