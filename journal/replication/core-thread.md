@@ -165,3 +165,24 @@ the total, so nothing was changed.
 
 **Wrong guess:** that hubs need a larger view cache. 256 MiB of cache and 128 MiB of unflushed rows, against 16 each, cut the view
 threads' CPU time by 8% and left the rate at 228,000 against 227,000 (loaded, 5 hubs, one run each). Hubs keep the default.
+
+## A hub's graph in a fleet-wide return
+
+`cargo run --release -p kumo-order --example fleet_return` gives one graph 2 million entries from 150 camps of 8 devices that write in turns, with
+393,216 unconfirmed at a time. Each cell is one run on a loaded machine, in nanoseconds per entry. Each row includes the rows above it.
+
+| Change | Insert | Draft (longest call) | Check as a follower | Spill job |
+| --- | --- | --- | --- | --- |
+| Before | 903 | 880 (78 ms) | 351 | 783 |
+| Hold a batch's operations in one pass over dense tables | **214** | 855 | 340 | 811 |
+| A hub keeps 64 MiB of entries in memory, and effects are derived only from logs with other entries than operations | 196 | **489** (41 ms) | **273** | **0** |
+
+- Nearly every entry of a camp waits for one in another run. Each wait went through three ordered sets and changed the shared log table.
+  The pass runs once per batch: resuming it after each anchor would, by estimate, cost more than it saves where anchors are 56 entries apart.
+- The admission window did not fit into 32 MiB, so a hub spilled in every large return.
+- Before these runs, drafting, voting and committing each hashed a log from its confirmed end to the checkpoint's. A pipeline of six checkpoints hashed
+  25,000 entries for 3,000. A batch now remembers the hashes within its runs, so each entry is hashed once.
+- A batch of over 1,024 entries was relayed as it arrived, even with one signature per entry, as in an imported bundle. On fast uplinks, hubs then
+  spent 82% of their CPU time on the compute threads, mostly in verification, at 51 bytes per operation. Such runs are now merged first.
+
+Still on the core thread, and growing with the tail: holding spilled entries whose dependencies arrive late, and examining the tail again after a fork or a fast-forward with anchors.

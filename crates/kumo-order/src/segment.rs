@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, convert::Infallible};
 
 use kumo_chain::{ChainState, Checkpoint, Effect, LogUpdate};
-use kumo_log::{EntryId, Head, LogHeader, LogId, Slice, extend_chain};
+use kumo_log::{EntryId, Head, LogHeader, LogId, Payload, Slice, extend_chain};
 
 use crate::{
     merge::{EntrySource, LogRange, Merger},
@@ -166,14 +166,20 @@ pub(crate) fn derive_effects(
     base.derive_effects(iter_entries(base, logs, slices, order))
 }
 
-/// The entries at `order`, with their writers. `slices` correspond to `logs`.
+/// The entries at `order` that may have an effect, and possibly others, with their writers. `slices` correspond to `logs`.
 fn iter_entries<'a>(
     base: &ChainState,
     logs: &[LogUpdate],
     slices: &'a [Slice],
     order: &[EntryLocation],
 ) -> impl Iterator<Item = (EntryId, kumo_log::PublicKey, kumo_log::Entry<'a>)> + Clone {
-    let headers: Vec<_> = logs.iter().map(|log| find_header(base, log)).collect();
+    // An operation has no effect. Reading a slice in sequence is several times faster than reading it in `order`.
+    let find_relevant_header = |(log, Slice { entries, .. }): (_, &Slice)| {
+        let is_operation =
+            |offset| matches!(entries.get_payload(offset), Payload::Operation { .. });
+        find_header(base, log).filter(|_| !(0..entries.len()).all(is_operation))
+    };
+    let headers = Vec::from_iter(logs.iter().zip(slices).map(find_relevant_header));
     order.iter().filter_map(move |location| {
         let (slice, offset) = (&slices[location.slice as usize], location.offset as usize);
         let writer = headers[location.slice as usize]?.writer;

@@ -34,7 +34,7 @@ use crate::wal::{RecordChange, Wal, WalScan};
 /// The record that holds a second copy of the genesis record. Callers' keys must not start with 0.
 const GENESIS_KEY: &[u8] = b"\0genesis";
 
-/// At this multiple of `tail_memory_bytes`, maintenance spills without waiting for a [`SpillJob`].
+/// At this multiple of the memory limit of the tail, maintenance spills without waiting for a [`SpillJob`].
 const FORCED_SPILL_RATIO: usize = 2;
 
 /// Size limits of [`Storage`]. The simulator makes them small, to reach every path often.
@@ -78,6 +78,7 @@ pub struct Storage {
     /// Present if there is a chain.
     tail: Option<Tail>,
     tail_memory_bytes: usize,
+    tail_memory_ratio: usize,
     block_cache_bytes: usize,
     report: RecoveryReport,
     synced_end: Arc<Mutex<SyncedEndFile>>,
@@ -153,6 +154,7 @@ impl Storage {
             file_system,
             tail: tail.transpose()?,
             tail_memory_bytes: config.tail_memory_bytes,
+            tail_memory_ratio: 1,
             block_cache_bytes: config.block_cache_bytes,
             wal,
             history,
@@ -598,10 +600,21 @@ impl Storage {
         self.sync_now()
     }
 
+    /// Sets the memory limit of the unconfirmed batches to `ratio` times [`StorageConfig::tail_memory_bytes`].
+    pub fn set_tail_memory_ratio(&mut self, ratio: usize) {
+        self.tail_memory_ratio = ratio;
+    }
+
+    fn get_tail_memory_limit(&self) -> usize {
+        self.tail_memory_bytes
+            .saturating_mul(self.tail_memory_ratio)
+    }
+
     /// Returns a job if the unconfirmed batches exceed their memory limit and none is outstanding.
     pub fn begin_spill(&mut self) -> Option<SpillJob> {
+        let limit = self.get_tail_memory_limit();
         let tail = self.tail.as_mut().filter(|tail| !tail.is_spilling())?;
-        tail.begin_spill(self.tail_memory_bytes)
+        tail.begin_spill(limit)
     }
 
     /// Writes a job's block to the WAL, and frees the memory of its batches.
@@ -613,6 +626,9 @@ impl Storage {
     /// when there is none; call it after each sync.
     pub fn maintain(&mut self) -> Result<bool, StoreError> {
         self.save_losses()?;
+        let limit = self
+            .get_tail_memory_limit()
+            .saturating_mul(FORCED_SPILL_RATIO);
         let has_spilled = self.run_write(|storage| {
             let Some(tail) = &mut storage.tail else {
                 return Ok(false);
@@ -621,7 +637,6 @@ impl Storage {
             tail.release_unused_batches(&mut storage.wal);
             storage.wal.write_watermark()?;
             storage.sequence += u64::from(tail.reattach_runs(&mut storage.wal)?);
-            let limit = storage.tail_memory_bytes.saturating_mul(FORCED_SPILL_RATIO);
             let Some(job) = tail.begin_spill(limit) else {
                 return Ok(false);
             };

@@ -76,8 +76,14 @@ impl Waits {
         (self.attested_heads.range(first..=last)).any(|(_, count)| *count >= checkpoint_count)
     }
 
+    /// The logs that are marked for examination, and do not wait.
+    pub fn iter_ready_slots(&self) -> impl Iterator<Item = LogSlot> {
+        let slots = self.ready.iter().map(|(_, slot)| *slot);
+        slots.filter(|slot| !self.reasons.contains_key(slot))
+    }
+
     /// The waits for at most `length` entries of `log`.
-    fn iter_by_head(&self, log: LogId, length: u64) -> impl Iterator<Item = (Head, LogSlot)> {
+    pub fn iter_by_head(&self, log: LogId, length: u64) -> impl Iterator<Item = (Head, LogSlot)> {
         let first = (Head { log, length: 0 }, LogSlot(0));
         let last = (Head { log, length }, LogSlot(u32::MAX));
         self.by_head.range(first..=last).copied()

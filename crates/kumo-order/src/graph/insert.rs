@@ -15,6 +15,9 @@ use crate::{
     stored_batch::{BatchContent, StoredBatch},
 };
 
+/// The fewest new entries for which [`Graph::hold_operations`] saves time.
+const MIN_BULK_ENTRIES: u64 = if cfg!(test) { 3 } else { 64 };
+
 /// How a run relates to what a graph has of its log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum RunStatus {
@@ -78,6 +81,11 @@ impl Graph {
             .map(|run| (RunInfo::from(run), run.slice.entries.byte_count() as u32))
             .collect();
         let insertion = self.store_runs(id, BatchContent::Memory(Arc::new(batch)), &runs, None)?;
+        let stored_counts =
+            (insertion.stored.iter()).map(|(_, indexes)| indexes.end - indexes.start);
+        if stored_counts.sum::<u64>() >= MIN_BULK_ENTRIES {
+            self.hold_operations()?;
+        }
         self.hold_ready_entries()?;
         Ok(insertion)
     }

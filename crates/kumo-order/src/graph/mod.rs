@@ -1,6 +1,7 @@
 //! The mutable set of unconfirmed runs.
 
 mod anchors;
+mod bulk_hold;
 mod causal_batch;
 mod confirm;
 mod hold;

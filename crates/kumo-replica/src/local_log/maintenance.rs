@@ -8,6 +8,8 @@ use crate::context::{
     environment::Environment, event::Event, jobs::JobOutput, storage::ChainStorage,
 };
 
+/// A confirmer keeps this multiple of a device's unconfirmed entries in memory, so that the admission window fits.
+const CONFIRMER_TAIL_MEMORY_RATIO: usize = 2;
 /// The delay before a step that failed is tried again.
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// The time between two searches for history to compact, unless the first one has compacted some.
@@ -24,16 +26,18 @@ impl StorageMaintenance {
         if storage.stop_cause().is_some() || !env.is_due(self.retry_at) {
             return;
         }
+        let is_confirmer = storage.has_chain() && storage.is_confirmer(&env.key());
+        storage.set_tail_memory_ratio(if is_confirmer {
+            CONFIRMER_TAIL_MEMORY_RATIO
+        } else {
+            1
+        });
         if let Some(job) = storage.begin_spill() {
             // At a low priority it could fall behind, and be repeated on this thread.
             env.start_urgent_job(|| JobOutput::Spill(job.run()));
         }
         // A device prunes its history instead.
-        if env.now() >= self.compaction_at
-            && storage.has_chain()
-            && storage.is_confirmer(&env.key())
-            && !storage.is_disk_full()
-        {
+        if env.now() >= self.compaction_at && is_confirmer && !storage.is_disk_full() {
             self.compaction_at = env.now() + COMPACTION_INTERVAL;
             if let Some(job) = storage.begin_history_compaction() {
                 env.start_job(|| JobOutput::HistoryCompaction(job.run()));
