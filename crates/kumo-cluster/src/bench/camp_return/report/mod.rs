@@ -129,10 +129,14 @@ pub(super) struct ReturnReport {
     error: Option<String>,
 }
 
-/// The entries that the hub with `status` has received or executed, and not confirmed.
+/// The entries that the hub with `status` has received or executed, and that its checkpoints do not confirm. Its view may
+/// lag those.
 fn count_unconfirmed(recording: &Recording, status: &StatusSample) -> u64 {
     let received_length = recording.initial_length + status.counters.entries_received;
-    (received_length.max(status.length)).saturating_sub(status.confirmed_length)
+    let count = (status.checkpoint_count).saturating_sub(recording.initial_checkpoint_count);
+    let mut checkpoints = recording.checkpoints.iter().take(count as usize);
+    let chain_length = checkpoints.next_back().map_or(0, |x| x.confirmed_length);
+    (received_length.max(status.length)).saturating_sub(chain_length.max(status.confirmed_length))
 }
 
 /// A recording, with what most figures need.
