@@ -113,6 +113,7 @@ directory and give it a line here. `scripts/check_links.py` checks that.
 - [Amending one line](ledger/amendments.md)
 - [Movements that are recorded after a count](ledger/late-records.md)
 - [Three retries that counted twice](ledger/lost-attempts.md): the flags after a wipe
+- [A decision whose target a retry replaces](ledger/lost-decisions.md)
 - [Holds and the spellings of a lot](ledger/lot-spellings.md)
 - [Names, and counting an import once](ledger/names-and-imports.md)
 - [Reconciliation](ledger/reconciliation.md): ordering counts and concurrent movements by time
@@ -175,3 +176,4 @@ Each bug has a file with its cause, its fix and its test.
 - [Bugs found up to release 0.3.0](bugs/README.md)
 - [Bugs found in release 0.3.0 and on the way to 0.4.0](bugs/0.3.0/README.md)
 - [Five smaller bugs of release 0.4.0](bugs/0.4.0/small-fixes.md)
+- [Three open bugs that need new rules or formats](bugs/0.4.0/needs-new-rules.md)

@@ -724,9 +724,30 @@ class Checker:
             )
         )
 
+    def is_repeated_decision(self, entry):
+        """Whether `entry` equals a rejected decision of its writer, with the counted attempt in place of each duplicate."""
+        entries = {other["id"]: other for other in self.history}
+        original = entries.get(entry["operation"]["note"].rpartition(" ")[2])
+        if not original or (original["writer"], original["reason"]) != (entry["writer"], "not_found"):
+            return False
+
+        def describe_decision(decision):
+            target_note = entries[decision["id"]]["operation"].get("note")
+            return [target_note, *(decision.get(name) for name in ("type", "item", "lot", "quantity", "expected"))]
+
+        old, new = (other["operation"].get("operations", [other["operation"]]) for other in (original, entry))
+        return (
+            all(decision.get("id") in entries for decision in old + new)
+            and list(map(describe_decision, old)) == list(map(describe_decision, new))
+            and any(entries[decision["id"]]["reason"] == "duplicate" for decision in old)
+            and all(entries[decision["id"]]["reason"] != "duplicate" for decision in new)
+        )
+
     def is_automatic(self, entry, by_note):
         """Whether the manual lets a node write `entry` by itself. `by_note` has the clients' earlier entries of each key."""
         operation = entry["operation"]
+        if operation.get("note", "").startswith("automatic repetition of "):
+            return self.is_repeated_decision(entry)
         match operation["type"]:
             case (
                 "stock.reserve"

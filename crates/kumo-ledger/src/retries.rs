@@ -38,7 +38,8 @@ pub(crate) fn hash_untagged_operation(bytes: &[u8], rules_version: u32) -> Optio
     Some(xxhash_rust::xxh3::xxh3_64(operation.to_string().as_bytes()))
 }
 
-fn remove_recorded_fields(operation: &mut Value) {
+/// Removes the fields that its writer's node has added to the JSON `operation`.
+pub(crate) fn remove_recorded_fields(operation: &mut Value) {
     if let Value::Object(fields) = operation {
         fields.retain(|name, _| !name.starts_with("observed_"));
         if let Some(Value::Array(operations)) = fields.get_mut("operations") {

@@ -142,6 +142,11 @@ pub(crate) async fn save_automatic_writes(
                 if let Err(error) = crate::repeated_writes::reverse_repeated_writes(&node).await {
                     tracing::debug!("cannot reverse the retries that were applied twice: {error}");
                 }
+                if let Err(error) = crate::lost_decisions::repeat_lost_decisions(&node).await {
+                    tracing::debug!(
+                        "cannot repeat the decisions that have lost their targets: {error}"
+                    );
+                }
             }));
         }
         let refused_operation = match is_due {

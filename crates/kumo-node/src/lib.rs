@@ -53,6 +53,7 @@ mod identity;
 mod inspection;
 mod invitation;
 mod link_status;
+mod lost_decisions;
 mod marker;
 mod node;
 mod origin;

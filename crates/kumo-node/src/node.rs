@@ -554,6 +554,7 @@ impl Node {
                 | Request::ListFleet
                 | Request::ListRemovedWriters { .. }
                 | Request::ListRepeatedWrites
+                | Request::ListTentativeDecisions
                 | Request::FindWrite(_)
                 | Request::ExportRecords { .. }
                 | Request::Call(_)

@@ -251,6 +251,10 @@ pub enum Request {
     ListRepeatedWrites,
     /// Deletes an item of that list. Answered once durable.
     ForgetRepeatedWrite(RepeatedWrite),
+    /// Answered with [`Reply::TentativeDecisions`].
+    ListTentativeDecisions,
+    /// Deletes an item of that list. Answered once durable.
+    ForgetTentativeDecision(TentativeDecision),
     /// Sends an [`RpcRequest`](crate::RpcRequest) to another member. Answered with [`Reply::Answer`].
     Call(crate::OutgoingCall),
     /// Gives the answer, if any, to the previous [`Reply::Query`]. Answered with the next one.
@@ -262,6 +266,19 @@ pub enum Request {
 pub struct RepeatedWrite {
     /// The first entry of each attempt, in ascending order. Either may have only the first of the operations.
     pub attempts: [EntryId; 2],
+}
+
+/// A write with an operation that [decides on](kumo_view::HistoryService::list_decided_entries) an unconfirmed entry.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize,
+)]
+pub struct TentativeDecision {
+    /// The length of the view that it was written on.
+    pub view_length: u64,
+    /// Its first entry.
+    pub first: EntryId,
+    /// The number of its entries.
+    pub entry_count: u64,
 }
 
 /// Identifies a write across retries.
@@ -293,6 +310,8 @@ pub enum Reply {
     Fleet(Vec<crate::FleetMember>),
     /// The writes that this node has saved although an earlier attempt existed. Views may have applied both.
     RepeatedWrites(Vec<RepeatedWrite>),
+    /// The writes of this node that have decided on unconfirmed entries, oldest first.
+    TentativeDecisions(Vec<TentativeDecision>),
     /// Part of a bundle.
     Records {
         /// The records, in the order in which to import them.

@@ -37,7 +37,7 @@ pub use fleet::{
 };
 pub use interface::{
     Idempotency, Input, OpenError, Output, RepeatedWrite, ReplicaConfig, Reply, Request,
-    RequestError, RequestId,
+    RequestError, RequestId, TentativeDecision,
 };
 pub use kumo_clock::Time;
 pub use kumo_sync::{

@@ -144,6 +144,26 @@ pub trait HistoryService: Send + Sync {
         Ok(RepeatPage::default())
     }
 
+    /// Returns the entries that `operation` changes by their ids. It must not block.
+    fn list_decided_entries(&self, _operation: &[u8]) -> Vec<kumo_log::EntryId> {
+        Vec::new()
+    }
+
+    /// Returns the query for [`search_confirmed`](Self::search_confirmed) that finds those of the `entry_count` entries
+    /// from `first` on that were rejected, because a retry has replaced an entry that they decide on.
+    fn build_lost_decision_query(
+        &self,
+        _first: kumo_log::EntryId,
+        _entry_count: u64,
+    ) -> Option<Vec<u8>> {
+        None
+    }
+
+    /// Reads the `answer` to that query: the same decisions on the retries. Their writer saves them, with a precheck.
+    fn read_lost_decisions(&self, _answer: &[u8]) -> Result<Vec<Vec<u8>>, ViewError> {
+        Ok(Vec::new())
+    }
+
     /// Whether a write of `operations` needs [`check_write`](Self::check_write). It must not block.
     fn needs_write_check(&self, _operations: &[Vec<u8>], _reader: &ViewReader) -> bool {
         false

@@ -11,6 +11,7 @@ mod dated_counts;
 mod earlier_writes;
 mod entry_json;
 mod forgotten_decisions;
+mod lost_decisions;
 mod lot;
 mod missed_receipts;
 mod movements;

@@ -10,6 +10,7 @@ use kumo_view::{
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use super::lost_decisions::{self, LostDecisionSearch};
 use super::repeats::RepeatSearch;
 use super::{
     CardSearch, PeriodSearch, UnmarkedSearch, WriterSearch, dated_counts, earlier_writes,
@@ -32,6 +33,7 @@ pub(super) enum Query {
     Repeats(RepeatSearch),
     Successors(super::SuccessorSearch),
     MissedReceipts(Vec<missed_receipts::ReceiptSearch>),
+    LostDecisions(LostDecisionSearch),
 }
 
 pub(crate) fn encode_extract_query(query: ExtractQuery, needs_current_revision: bool) -> Vec<u8> {
@@ -61,6 +63,7 @@ impl HistoryService for LedgerHistory {
                 query.build_answer(end, context)?
             }
             Query::Repeats(search) => encode_message(&search.search_confirmed(end, context)?),
+            Query::LostDecisions(search) => encode_message(&search.search_confirmed(end, context)?),
             Query::Successors(search) => encode_message(&search.search_confirmed(end, context)?),
             Query::MissedReceipts(searches) => {
                 encode_message(&missed_receipts::search_confirmed(searches, end, context)?)
@@ -151,6 +154,25 @@ impl HistoryService for LedgerHistory {
         context: SearchContext<'_>,
     ) -> Result<RepeatPage, ViewError> {
         super::repeats::build_page(answer, context)
+    }
+
+    fn list_decided_entries(&self, operation: &[u8]) -> Vec<kumo_log::EntryId> {
+        forgotten_decisions::list_target_ids(operation)
+    }
+
+    fn build_lost_decision_query(
+        &self,
+        first: kumo_log::EntryId,
+        entry_count: u64,
+    ) -> Option<Vec<u8>> {
+        Some(encode_message(&Query::LostDecisions(LostDecisionSearch {
+            first,
+            entry_count,
+        })))
+    }
+
+    fn read_lost_decisions(&self, answer: &[u8]) -> Result<Vec<Vec<u8>>, ViewError> {
+        lost_decisions::parse_answer(answer)
     }
 
     fn needs_write_check(&self, operations: &[Vec<u8>], reader: &ViewReader) -> bool {

@@ -64,6 +64,8 @@ pub(crate) enum RecordKind {
     UnfinishedImport = b'U',
     /// A write that this disk has saved although an earlier attempt existed, by the first entries of both.
     RepeatedWrite = b'Q',
+    /// A write that has decided on an unconfirmed entry, by its first entry.
+    TentativeDecision = b'E',
     /// Present on the disk that the key first ran on, which is therefore no wiped one.
     FirstDisk = b'0',
     /// The legacy rows, or else where this node's come from.

@@ -17,5 +17,6 @@ pub(crate) mod recovered_runs;
 pub(crate) mod refusals;
 pub(crate) mod removal_records;
 pub(crate) mod startup;
+pub(crate) mod tentative_decisions;
 pub(crate) mod writer;
 pub(crate) mod written_chain;

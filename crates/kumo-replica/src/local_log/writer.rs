@@ -224,6 +224,11 @@ impl LocalWriter {
             (self.idempotency_records).build_record(storage, env, idempotency, (first, entry_count))
         }));
         changes.extend(requests.build_count_record(&guard)?);
+        changes.extend(super::tentative_decisions::build_decision_record(
+            &guard,
+            first,
+            write.operations,
+        ));
         self.append_own_entries(storage, env, OwnLog::Operations, &entries, changes)?;
         self.evidence_schedule = evidence_schedule;
         let length = head.length + entry_count;

@@ -12,6 +12,7 @@ use crate::{
             repeats::{forget_repeated_write, list_repeated_writes},
         },
         refusals::qualify_refusal,
+        tentative_decisions::{forget_tentative_decision, list_tentative_decisions},
         writer::Write,
     },
     membership::ChangeRequest,
@@ -93,6 +94,13 @@ impl Replica {
             }
             Request::ListRepeatedWrites => {
                 Reply::RepeatedWrites(list_repeated_writes(&context.storage))
+            }
+            Request::ListTentativeDecisions => {
+                Reply::TentativeDecisions(list_tentative_decisions(&context.storage))
+            }
+            Request::ForgetTentativeDecision(write) => {
+                forget_tentative_decision(&mut context.storage, write)?;
+                return Ok(Some(Reply::Done));
             }
             Request::ForgetRepeatedWrite(write) => {
                 forget_repeated_write(&mut context.storage, write)?;

@@ -74,13 +74,17 @@ pub fn list_unconfirmed_attempts(
 
 /// What all attempts of one operation have in common.
 #[derive(PartialEq)]
-enum Identity {
+pub enum Identity {
+    /// A key that a node issued.
+    #[allow(missing_docs)]
     Issued { series: u64, sequence: u64 },
+    /// A client's key, and the operation's index in its write.
     Tagged(Fingerprint, u64, Option<WideTag>),
 }
 
 impl Identity {
-    fn from_entry(
+    /// Returns `None` for a `request` that names no key.
+    pub fn from_entry(
         application: &dyn Application,
         log: LogId,
         request: Request,

@@ -1,4 +1,4 @@
-//! Retries that a wiped device saves before it has reloaded its keys.
+//! Retries that a wiped device saves before it knows their first attempts.
 
 use super::*;
 
@@ -249,4 +249,54 @@ fn a_retry_stays_applied_if_its_first_attempt_was_rejected_without_a_conflict() 
         device.get_quantities("")["north/soap/"] == 3
     });
     assert_eq!(device.get_quantities("")["north/rice/"], 15);
+}
+
+#[test]
+fn the_decisions_on_an_attempt_follow_the_retry_that_replaces_it() {
+    let (hub, mut device) = start_pair("6", &[]);
+    let mut peer = hub.start_member("peer", &["writer"]);
+    device.disconnect();
+    peer.disconnect();
+    let requests = ["rice", "salt", "soap"].map(|item| {
+        let operation = build_receive("north", item, 7);
+        let key = match item {
+            "salt" => "client-key".to_owned(),
+            _ => issue_key(&device, &operation),
+        };
+        let id = post_with_key(&device, &key, &operation).expect_ok()["id"].clone();
+        (key, operation, id)
+    });
+    let path = device.get_path("bundle");
+    device.run_json(&["bundle", "export", path.to_str().unwrap()]);
+    peer.run_json(&["bundle", "import", path.to_str().unwrap()]);
+    wait_until("the peer shows the receipts", || {
+        peer.get_quantities("")["north/soap/"] == 7
+    });
+    let build_amendment = |id: &Value, item, quantity| json!({"type": "entry.amend", "id": id, "item": item, "quantity": quantity});
+    for quantity in [90, 100] {
+        peer.write(build_amendment(&requests[0].2, "rice", quantity));
+    }
+    peer.write(json!({"type": "entry.reverse", "id": requests[1].2}));
+    peer.write(build_amendment(&requests[2].2, "soap", 50));
+
+    wipe_node(&mut device, &hub);
+    let receipts =
+        requests.map(|(key, operation, _)| post_with_key(&device, &key, &operation).expect_ok());
+    // An equal movement of another request precedes the duplicate too.
+    device.write(build_receive("north", "rice", 7));
+    device.write(build_amendment(&receipts[2]["id"], "soap", 60));
+    device.wait_for_same_view(&hub);
+    peer.reconnect(&hub);
+    // The device's clerk has decided on the retry of the soap, which therefore stays.
+    let expected = json!({"north/rice/": 107, "north/salt/": 0, "north/soap/": 60});
+    wait_until("each decision applies once", || {
+        hub.get_quantities("?view=confirmed&emptied=true") == expected
+    });
+    peer.kill();
+    peer.start(&["--peer", &hub.listen_address]);
+    peer.wait_until_ready();
+    peer.write(json!({"type": "entry.reverse", "id": receipts[0]["id"]}));
+    peer.wait_for_same_view(&hub);
+    assert_eq!(hub.get_quantities("")["north/rice/"], 7);
+    assert_eq!(hub.get_quantities("")["north/soap/"], 60);
 }

@@ -383,3 +383,10 @@ fn known_issue_a_dispatch_that_merges_two_periods_after_its_acceptance_sets_no_f
     let mut world = World::new(3_033_205_476, None);
     world.run_history(&Default::default()).unwrap();
 }
+
+#[test]
+#[should_panic(expected = "has 0, and its trucks carry 1")]
+fn known_issue_three_trips_with_one_name_leave_a_false_transit() {
+    let mut world = World::new(3_040_109_233, None);
+    world.run_history(&Default::default()).unwrap();
+}
