@@ -11,6 +11,8 @@ const MIN_SIDE: usize = 21;
 /// The limits of the finder patterns, and of the groups of three, that are tried if no code is readable at first.
 const MAX_PATTERN_COUNT: usize = 32;
 const MAX_GROUP_COUNT: usize = 4;
+/// The finder patterns of one code usually differ in size by less than this.
+const MAX_RADIUS_RATIO: f64 = 1.25;
 
 /// Returns the text of each readable code. `pixels` has one byte of brightness per pixel, row by row.
 pub fn read_qr_codes(pixels: &[u8], width: usize) -> Result<Vec<String>> {
@@ -34,17 +36,28 @@ pub fn read_qr_codes(pixels: &[u8], width: usize) -> Result<Vec<String>> {
             .filter_map(|group| {
                 let centers = [0, 1, 2].map(|index| patterns[group[index]].center);
                 let distance = measure_square(centers, width, height)?;
-                let enclosed_count = (patterns.iter())
-                    .filter(|pattern| is_in_square(pattern.center, centers))
+                // Data modules can form a false pattern, which usually has another size.
+                let radius = measure_radius(&patterns[group[0]]);
+                let has_same_size = |index: &usize| {
+                    is_similar(radius, measure_radius(&patterns[*index]), MAX_RADIUS_RATIO)
+                };
+                let enclosed_count = (0..patterns.len())
+                    .filter(|index| !group.contains(index) && has_same_size(index))
+                    .filter(|index| is_in_square(patterns[*index].center, centers))
                     .count();
-                Some(((enclosed_count, distance), group))
+                let rank = (!group.iter().all(has_same_size), enclosed_count);
+                Some(((rank, distance), group))
             }),
     );
     groups.sort_by(|(a, _), (b, _)| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1)));
     let results = groups.iter().take(MAX_GROUP_COUNT).map(|(_, group)| {
         let mut pixels = pixels.to_vec();
-        for index in (0..patterns.len()).filter(|index| !group.contains(index)) {
-            erase_pattern(&mut pixels, width, &patterns[index]);
+        let centers = [0, 1, 2].map(|index| patterns[group[index]].center);
+        for (index, pattern) in patterns.iter().enumerate() {
+            // A pattern within the code is a part of its data.
+            if !group.contains(&index) && !is_in_square(pattern.center, centers) {
+                erase_pattern(&mut pixels, width, pattern);
+            }
         }
         decode_image(&mut decoder, &pixels, width)
     });
@@ -63,7 +76,6 @@ fn measure_square(points: [Point; 3], width: usize, height: usize) -> Option<f64
     let [corner, first, second] = points.map(|point| [f64::from(point.x), f64::from(point.y)]);
     let measure_distance = |a: [f64; 2], b: [f64; 2]| (a[0] - b[0]).hypot(a[1] - b[1]);
     let sides = [first, second].map(|point| measure_distance(corner, point));
-    let is_similar = |a: f64, b: f64, ratio: f64| a.max(b) < ratio * a.min(b);
     let is_square = is_similar(sides[0], sides[1], 1.3)
         && is_similar(
             measure_distance(first, second),
@@ -73,6 +85,21 @@ fn measure_square(points: [Point; 3], width: usize, height: usize) -> Option<f64
     let center = [0, 1].map(|axis| first[axis].midpoint(second[axis]));
     let image_center = [width, height].map(|length| length as f64 / 2.0);
     is_square.then(|| measure_distance(center, image_center) / sides[0])
+}
+
+fn is_similar(a: f64, b: f64, ratio: f64) -> bool {
+    a.max(b) < ratio * a.min(b)
+}
+
+/// The mean distance from the center of `pattern` to its corners.
+fn measure_radius(
+    Capstone {
+        center, corners, ..
+    }: &Capstone,
+) -> f64 {
+    let distances =
+        corners.map(|point| f64::from(point.x - center.x).hypot(f64::from(point.y - center.y)));
+    distances.iter().sum::<f64>() / 4.0
 }
 
 fn is_in_square(point: Point, [corner, first, second]: [Point; 3]) -> bool {
@@ -108,11 +135,22 @@ mod tests {
     use super::*;
 
     /// Returns a view of `width` by `height` pixels on a grid of codes, centered on the code with the text `1 1`.
-    fn render_grid(width: usize, height: usize, gap_module_count: usize) -> Vec<u8> {
+    fn render_grid(width: usize, height: usize, gap_module_count: usize, seed: u64) -> Vec<u8> {
         const MODULE_SIZE: usize = 4;
         let codes = [0, 1, 2].map(|row| {
             [0, 1, 2].map(|column| {
-                qrcode::QrCode::new(format!("{row} {column} {}", "KUMO".repeat(100))).unwrap()
+                let text = match seed {
+                    0 => "KUMO".repeat(100),
+                    _ => (1..=20)
+                        .map(|index| {
+                            format!(
+                                "{:020}",
+                                seed.wrapping_mul(0x9e37_79b9_7f4a_7c15).wrapping_pow(index)
+                            )
+                        })
+                        .collect(),
+                };
+                qrcode::QrCode::new(format!("{row} {column} {text}")).unwrap()
             })
         });
         let (side, mut pixels) = (codes[0][0].width(), Vec::new());
@@ -133,13 +171,24 @@ mod tests {
     fn a_code_is_read_beside_parts_of_adjacent_codes() {
         for (width, height) in [(700, 520), (520, 700), (700, 400), (600, 600)] {
             for gap_module_count in [10, 16] {
-                let codes = read_qr_codes(&render_grid(width, height, gap_module_count), width);
+                let codes = read_qr_codes(&render_grid(width, height, gap_module_count, 0), width);
                 let codes = codes.unwrap();
                 assert!(
                     matches!(&codes[..], [code] if code.starts_with("1 1")),
                     "{width}x{height}, gap {gap_module_count}: {codes:?}"
                 );
             }
+        }
+    }
+
+    #[test]
+    fn a_code_is_read_although_its_data_forms_a_finder_pattern() {
+        for seed in [10, 19, 40, 71] {
+            let codes = read_qr_codes(&render_grid(520, 700, 10, seed), 520).unwrap();
+            assert!(
+                codes.iter().any(|code| code.starts_with("1 1")),
+                "seed {seed}: {codes:?}"
+            );
         }
     }
 }
