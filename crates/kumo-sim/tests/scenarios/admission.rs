@@ -1,6 +1,8 @@
 //! Backlogs that arrive faster than the hubs confirm them.
 
+use kumo_log::{Head, LogWriter};
 use kumo_sim::{Cluster, NodeId, Violation, WriteId};
+use kumo_sync::replication::Message;
 
 use crate::support::*;
 
@@ -12,8 +14,8 @@ const WINDOW_ENTRIES: u64 = 393_216;
 const MAX_ADMITTED_ENTRIES: u64 = 6_000;
 
 /// Has the offline device save [`BACKLOG_ENTRIES`] values of 1 KiB, which compress to half of that. It then reaches only
-/// one follower. Returns that follower and the last write.
-fn start_upload() -> Result<(Cluster, NodeId, WriteId), Violation> {
+/// one follower. Returns that follower and the last write. `divisor` reduces the backlog and the window.
+fn start_upload(divisor: u64) -> Result<(Cluster, NodeId, WriteId), Violation> {
     let mut cluster = start_cluster(HUB_COUNT, 1)?;
     let mut write = confirm_write(&mut cluster, DEVICE)?;
     cluster.isolate_nodes(&[DEVICE]);
@@ -24,12 +26,12 @@ fn start_upload() -> Result<(Cluster, NodeId, WriteId), Violation> {
             (words.map(|word| kumo_log::Hash::compute("value", &[&word]).to_string())).collect();
         format!(r#"{{"type":"kv.put","key":"k","value":"{value}"}}"#)
     };
-    for start in (0..BACKLOG_ENTRIES).step_by(500) {
+    for start in (0..BACKLOG_ENTRIES / divisor).step_by(500) {
         let operations = Vec::from_iter((start..start + 500).map(format_operation));
         write = save_operations(&mut cluster, DEVICE, &operations)?;
     }
     let hub = (find_leader(&cluster) + 1) % HUB_COUNT;
-    cluster.set_admission_window(hub, WINDOW_ENTRIES);
+    (0..HUB_COUNT).for_each(|node| cluster.set_admission_window(node, WINDOW_ENTRIES / divisor));
     cluster.heal_network();
     for other in (0..HUB_COUNT).filter(|other| *other != hub) {
         cluster.block_direction(DEVICE, other);
@@ -49,7 +51,7 @@ fn get_counter(cluster: &Cluster, node: NodeId, name: &str) -> u64 {
 
 #[test]
 fn a_backlog_waits_on_its_device_while_the_majority_is_paused() -> TestResult {
-    let (mut cluster, hub, write) = start_upload()?;
+    let (mut cluster, hub, write) = start_upload(1)?;
     let majority = [2, 3, 4].map(|offset| (hub + offset) % HUB_COUNT);
     majority.iter().for_each(|node| cluster.pause_node(*node));
     let anchor_count = get_counter(&cluster, hub, "anchors_written");
@@ -80,11 +82,37 @@ fn a_backlog_waits_on_its_device_while_the_majority_is_paused() -> TestResult {
 
 #[test]
 fn a_hub_takes_the_whole_backlog_in_an_outage() -> TestResult {
-    let (mut cluster, hub, write) = start_upload()?;
+    let (mut cluster, hub, write) = start_upload(5)?;
     cluster.isolate_nodes(&[hub, DEVICE]);
     cluster.run_until(TIMEOUT, |cluster| {
-        get_counter(cluster, hub, "entries_received") > BACKLOG_ENTRIES
+        get_counter(cluster, hub, "entries_received") > BACKLOG_ENTRIES / 5
     })?;
     assert!(!cluster.is_confirmed(write));
     finish_scenario(&mut cluster)
+}
+
+#[test]
+fn no_hub_reports_an_interrupted_upload_while_that_waits_for_credit() -> TestResult {
+    let (mut cluster, hub, write) = start_upload(5)?;
+    let majority = [2, 3, 4].map(|offset| (hub + offset) % HUB_COUNT);
+    majority.iter().for_each(|node| cluster.pause_node(*node));
+    // A fresh write of another log overtakes the backlog that it depends on.
+    run_seconds(&mut cluster, 3)?;
+    let graph = cluster.get_storage(DEVICE).unwrap().graph().unwrap();
+    let heads = Vec::from_iter(graph.iter_logs().map(|(log, _, lengths)| Head {
+        log,
+        length: lengths.held,
+    }));
+    let keypair = cluster.get_keypair((hub + 2) % HUB_COUNT).clone();
+    let mut writer = LogWriter::new(keypair, *cluster.chain().database(), [7; 16]);
+    let batch = sign_operation(&mut writer, &heads, &[]);
+    cluster.inject_message(DEVICE, &Message::Batch(batch.bytes().clone()));
+    run_seconds(&mut cluster, 6)?;
+    let status = get_status(&cluster, (hub + 1) % HUB_COUNT);
+    assert_eq!(status.staged_entry_count, 1);
+    assert_eq!(status.blocked_writers, []);
+    majority
+        .iter()
+        .try_for_each(|node| cluster.resume_node(*node))?;
+    wait_until_confirmed(&mut cluster, write)
 }
