@@ -59,9 +59,14 @@ impl ClockSample {
     /// Like [`Self::shows_agreement`], until the local clock may have drifted too far by `local_ms`. Such a clock
     /// differs by at most [`MAX_UNCORRECTED_MS`](crate::MAX_UNCORRECTED_MS) from one that has just shown agreement.
     pub(crate) fn shows_agreement_at(&self, local_ms: i64) -> bool {
-        let max_offset_ms = (self.compute_offset_ms().unsigned_abs())
-            .saturating_add(compute_drift_ms(self.local_ms, local_ms));
-        self.shows_agreement() && max_offset_ms <= crate::MAX_UNCORRECTED_MS - MAX_STEP_MS
+        self.shows_agreement()
+            && self.compute_max_offset_ms(local_ms) <= crate::MAX_UNCORRECTED_MS - MAX_STEP_MS
+    }
+
+    /// The magnitude of the offset, plus the drift until `local_ms`.
+    fn compute_max_offset_ms(&self, local_ms: i64) -> u64 {
+        (self.compute_offset_ms().unsigned_abs())
+            .saturating_add(compute_drift_ms(self.local_ms, local_ms))
     }
 
     /// Whether most of `samples`, and at least two, have about this one's offset.
@@ -150,9 +155,18 @@ pub struct ClockState {
     pub min_hub_time_ms: Option<i64>,
     /// The steps that this node has seen.
     pub steps: ClockSteps,
+    /// On a hub whose clock is wrong, a sample of the time on which most other hubs agree.
+    pub majority_sample: Option<ClockSample>,
 }
 
 impl ClockState {
+    /// The most that this clock may differ from the hub's of `sample`, or 0 without a sample.
+    pub fn compute_max_error_ms(&self) -> u64 {
+        self.sample.map_or(0, |sample| {
+            sample.compute_max_offset_ms(self.reading.time_ms)
+        })
+    }
+
     /// What the hub's wall clock of `sample` shows more than this one, or 0 if this one is confirmed.
     pub fn get_hub_offset_ms(&self) -> i64 {
         (self.sample.filter(|_| !self.is_confirmed)).map_or(0, |sample| sample.compute_offset_ms())

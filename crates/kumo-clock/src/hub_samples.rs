@@ -28,11 +28,16 @@ impl HubSamples {
 
     /// What most other hubs, and at least two, show more than the wall clock of `clock`, if none agrees with that.
     pub fn find_majority_offset_ms(&self, clock: ClockId) -> Option<i64> {
+        Some(self.find_majority_sample(clock)?.compute_offset_ms())
+    }
+
+    /// Returns a sample that has that offset.
+    pub(crate) fn find_majority_sample(&self, clock: ClockId) -> Option<ClockSample> {
         let samples = Vec::from_iter(self.iter_newest(clock)?);
         let sample = samples
             .iter()
             .find(|sample| sample.has_majority(&samples))?;
-        (!samples.iter().any(ClockSample::shows_agreement)).then(|| sample.compute_offset_ms())
+        (!samples.iter().any(ClockSample::shows_agreement)).then_some(*sample)
     }
 
     /// Returns the newest sample of each hub clock, or `None` if `clock` has sampled none.

@@ -465,3 +465,24 @@ fn a_clock_is_confirmed_only_while_its_drift_is_within_the_recording_margin() {
     device.contact_hub(&mut hub, 8 * 24);
     assert!(device.read_clock(8 * 24).is_confirmed);
 }
+
+#[test]
+fn a_hub_with_a_wrong_clock_stamps_its_entries_with_the_time_of_most_others() {
+    let mut hub = Machine::new(1, 400 * HOUR_MS);
+    for (number, expected_hour) in [(2, 401), (3, 1)] {
+        let (clock, sample) = hub.take_sample(&mut Machine::new(number, 0), 0);
+        hub.tracker.record_hub_sample(clock, sample);
+        let state = hub.read_clock(1);
+        let time = Time {
+            wall_clock_ms: state.reading.time_ms,
+            clock: Some(state),
+            ..Time::default()
+        };
+        let time = time.apply_hub_correction();
+        assert_eq!(
+            [state.reading.time_ms, time.wall_clock_ms],
+            [401 * HOUR_MS, expected_hour * HOUR_MS]
+        );
+        assert!(!time.clock.unwrap().is_confirmed);
+    }
+}

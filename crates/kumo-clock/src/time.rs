@@ -2,6 +2,10 @@
 
 use std::time::Duration;
 
+use kumo_log::Hash;
+
+use crate::ClockSample;
+
 /// A reading of the node's clocks.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Time {
@@ -14,6 +18,31 @@ pub struct Time {
 }
 
 impl Time {
+    /// Returns the time for a hub's entries. If its clock is wrong, that is the time of most other hubs, with a clock id of
+    /// its own. The hub's answers to samples keep the wrong time, so that no device counts one clock twice.
+    pub fn apply_hub_correction(mut self) -> Self {
+        if let Some(state) = &mut self.clock
+            && state.correction_ms == 0
+            && let Some(sample) = state.majority_sample.take()
+        {
+            let correction_ms = sample.compute_offset_ms();
+            for time_ms in [&mut self.wall_clock_ms, &mut state.reading.time_ms] {
+                *time_ms = time_ms.saturating_add(correction_ms);
+            }
+            let hash = Hash::compute(
+                "kumo corrected hub clock 1",
+                &[&state.reading.clock.0, &correction_ms.to_le_bytes()],
+            );
+            state.reading.clock.0 = std::array::from_fn(|index| hash.0[index]);
+            state.correction_ms = correction_ms;
+            state.sample = Some(ClockSample {
+                local_ms: sample.hub.time_ms,
+                ..sample
+            });
+        }
+        self
+    }
+
     /// Returns the time for an entry whose earliest date is the result of `find_date_ms`. If a user may have read that
     /// from the uncorrected wall clock, it is the time of that clock, with a clock id of its own.
     pub fn select_for_date(mut self, find_date_ms: impl FnOnce() -> Option<i64>) -> Self {

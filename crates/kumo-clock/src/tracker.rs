@@ -117,14 +117,20 @@ impl ClockTracker {
         });
         let time_ms = (current.origin_ms.saturating_add(system.boot_clock_ms))
             .saturating_add(current.correction_ms);
+        let agrees_with_peer = self.hub_samples.agrees_with_peer(current.id);
+        let majority_sample = (agrees_with_peer == Some(false) && !self.is_correction_suspended)
+            .then(|| self.hub_samples.find_majority_sample(current.id))
+            .flatten()
+            .filter(|sample| sample.compute_offset_ms().unsigned_abs() > MAX_UNCORRECTED_MS);
         ClockState {
+            majority_sample,
             reading: ClockReading {
                 clock: current.id,
                 time_ms,
             },
             sample: current.sample,
             is_confirmed: current.correction_ms == 0
-                && (self.hub_samples.agrees_with_peer(current.id))
+                && agrees_with_peer
                     .or(current
                         .sample
                         .map(|sample| sample.shows_agreement_at(time_ms)))
@@ -269,6 +275,16 @@ impl ClockTracker {
         } else {
             self.hub_samples.insert_sample(clock, sample);
         }
+    }
+
+    /// The steps up to the last reading.
+    pub fn get_steps(&self) -> ClockSteps {
+        self.steps
+    }
+
+    /// Records the [step](ClockSteps::own_time_ms) that an only hub reports of its own clock.
+    pub fn record_hub_step(&mut self, time_ms: Option<i64>) {
+        self.steps.hub_time_ms = self.steps.hub_time_ms.max(time_ms);
     }
 
     /// Whether saved entries of the present clock lack a sample that this node now has.

@@ -47,27 +47,54 @@ pub struct ReportLine {
     pub unit: Option<String>,
     /// The present stock of the lots that are neither expired nor held.
     pub usable: u64,
-    /// The whole days that `usable` lasts at the rate of `issued` since the item was first in stock in the period. It is null if nothing was issued.
+    /// The whole days that `usable` lasts at the rate of `issued` since the item was first in stock in the period. No lot lasts beyond its expiry date. It is null if nothing was issued.
     pub days_of_cover: Option<u64>,
 }
 
-/// Returns by item the stock at `site` whose lots are neither held nor expired at the time `now`.
-pub fn sum_usable_stock(
+/// A lot that is neither held nor expired.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct UsableLot {
+    /// The time until the end of its expiry date, or `i64::MAX` without one.
+    remaining_seconds: i64,
+    quantity: u64,
+}
+
+/// Returns by item the lots at `site` that are usable at the time `now`, in the order of their expiry.
+pub fn list_usable_lots(
     rows: &dyn Rows,
     site: &str,
     now: Timestamp,
-) -> Result<BTreeMap<String, u64>, query::QueryError> {
+) -> Result<BTreeMap<String, Vec<UsableLot>>, query::QueryError> {
     let mut stock =
         crate::collect_items(|request| query::list_stock(rows, Some(site), None, request))?;
     query::StockPolicies::new(rows)?.add_all_fields(&mut stock)?;
-    let (today, mut quantities) = (now.strftime("%F").to_string(), BTreeMap::<_, u64>::new());
+    let mut lots = BTreeMap::<_, Vec<_>>::new();
     for row in stock {
-        if !row.held && row.expires_on.is_none_or(|date| date >= today) {
-            let quantity = quantities.entry(row.item).or_default();
-            *quantity = quantity.saturating_add(row.quantity);
+        let remaining_seconds = (row.expires_on)
+            .and_then(|date| format!("{date}T00:00:00Z").parse::<Timestamp>().ok())
+            .map_or(i64::MAX, |start| {
+                start.as_second() + SECONDS_PER_DAY - now.as_second()
+            });
+        if !row.held && remaining_seconds > 0 {
+            lots.entry(row.item).or_default().push(UsableLot {
+                remaining_seconds,
+                quantity: row.quantity,
+            });
         }
     }
-    Ok(quantities)
+    lots.values_mut().for_each(|lots| lots.sort());
+    Ok(lots)
+}
+
+/// Returns the whole days that `lots` last if `issued_quantity` leaves in each `period_seconds`, the first to expire first.
+fn compute_days_of_cover(lots: &[UsableLot], issued_quantity: i64, period_seconds: i64) -> u64 {
+    // Times are multiplied by `issued_quantity`, which keeps them exact.
+    let scale = i128::from(issued_quantity);
+    let end = lots.iter().fold(0, |start: i128, lot| {
+        let end = start.saturating_add(i128::from(lot.quantity) * i128::from(period_seconds));
+        end.min(start.max(i128::from(lot.remaining_seconds) * scale))
+    });
+    (end / scale / i128::from(SECONDS_PER_DAY)).min(kumo_ledger::MAX_QUANTITY.into()) as u64
 }
 
 /// Completes the `totals` of a period whose `elapsed` part is given. For an item without opening stock, that part starts
@@ -75,16 +102,15 @@ pub fn sum_usable_stock(
 pub fn build_line(
     rows: &dyn Rows,
     totals: PeriodItem,
-    usable: u64,
+    lots: &[UsableLot],
     elapsed: &Range<Timestamp>,
 ) -> Result<ReportLine, ViewError> {
     let start = (totals.first_change_ms.filter(|_| totals.opening <= 0))
         .map_or(elapsed.start.as_second(), |time_ms| time_ms / 1000);
     let seconds = (elapsed.end.as_second().saturating_sub(start)).max(SECONDS_PER_DAY);
-    let days_of_cover = (totals.issued > 0).then(|| {
-        let cover_seconds = i128::from(usable) * i128::from(seconds) / i128::from(totals.issued);
-        (cover_seconds / i128::from(SECONDS_PER_DAY)).min(kumo_ledger::MAX_QUANTITY.into()) as u64
-    });
+    let days_of_cover =
+        (totals.issued > 0).then(|| compute_days_of_cover(lots, totals.issued, seconds));
+    let usable = (lots.iter()).fold(0, |sum: u64, lot| sum.saturating_add(lot.quantity));
     let (name, unit) = query::get_item(rows, &totals.item)?
         .map(|item| (item.name, item.unit))
         .unwrap_or_default();

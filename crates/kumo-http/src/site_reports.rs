@@ -142,10 +142,10 @@ pub async fn get_site_report(
     );
     Cost::Heavy
         .run(move || {
-            let usable_stock = report::sum_usable_stock(&reader, &site, now)?;
+            let usable_lots = report::list_usable_lots(&reader, &site, now)?;
             let lines = totals.into_iter().map(|totals| {
-                let usable = usable_stock.get(&totals.item).copied().unwrap_or(0);
-                report::build_line(&reader, totals, usable, &(start..end))
+                let lots = usable_lots.get(&totals.item).map_or(&[][..], Vec::as_slice);
+                report::build_line(&reader, totals, lots, &(start..end))
             });
             let items = lines.collect::<Result<Vec<_>, _>>()?;
             if route.csv {

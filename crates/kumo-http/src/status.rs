@@ -262,6 +262,10 @@ pub async fn collect_status(node: &Node, kind: ViewKind) -> ApiResult<(Status, L
 fn describe_wrong_clock(node: &Node) -> Option<String> {
     let state = node.read_clock_state();
     let (offset_seconds, consequence) = match state.correction_ms {
+        0 if state.majority_sample.is_some() => (
+            node.read_hub_offset_ms() / 1000,
+            "the time of most other hubs, which its entries get instead",
+        ),
         0 => (
             node.read_hub_offset_ms() / 1000,
             "its hub's, so cards and reports show the entries of one of them at the wrong time",

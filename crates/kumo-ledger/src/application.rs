@@ -473,6 +473,18 @@ impl Application for Ledger {
         i64::try_from(times.min()?.saturating_mul(1000)).ok()
     }
 
+    fn has_undated_part(&self, bytes: &[u8]) -> bool {
+        let mut has_undated_part = false;
+        let _ = visit_operations(bytes, |operation| {
+            has_undated_part |= match &operation.action {
+                Action::Move(movement) => movement.options.occurred_at.is_none(),
+                Action::Count(count) => count.occurred_at.is_none(),
+                _ => false,
+            }
+        });
+        has_undated_part
+    }
+
     fn may_use_escrow(&self, bytes: &[u8]) -> bool {
         FrozenLedger.may_use_escrow(bytes)
     }

@@ -18,10 +18,12 @@ const MAX_IDLE_INTERVAL: Duration = Duration::from_secs(60);
 /// The interval between complete plans is this many times as long as the last one took.
 const INTERVAL_FACTOR: u32 = 200;
 const MIN_INCREMENTAL_INTERVAL: Duration = Duration::from_millis(50);
-/// The same factor for incremental plans, up to [`MIN_INTERVAL`].
+/// A share passes through up to five plans, within which a client waits.
+const MAX_INCREMENTAL_INTERVAL: Duration = Duration::from_millis(200);
+/// The same factor for incremental plans, up to that interval.
 const INCREMENTAL_INTERVAL_FACTOR: u32 = 100;
 /// The factor that applies beyond that.
-const MIN_INTERVAL_FACTOR: u32 = 10;
+const MIN_INTERVAL_FACTOR: u32 = 20;
 /// Clients' writes can run between the requests of a large plan.
 const MAX_REQUEST_LENGTH: usize = 1000;
 
@@ -75,15 +77,20 @@ impl PlanSource {
     }
 }
 
-/// Waits until the view or the waiting writes change, or for [`MIN_INTERVAL`].
+/// Returns once the waiting writes change. Otherwise it waits for `min_interval`, and then for up to [`MIN_INTERVAL`] until
+/// the view changes.
 async fn wait_for_change<T>(
+    min_interval: Duration,
     views: &mut watch::Receiver<T>,
     writes: &mut watch::Receiver<WaitingWrites>,
 ) {
+    let wait_for_view = async {
+        tokio::time::sleep(min_interval).await;
+        let _ = tokio::time::timeout(MIN_INTERVAL, views.changed()).await;
+    };
     tokio::select! {
-        _ = views.changed() => {}
-        _ = writes.changed() => writes.mark_changed(),
-        () = tokio::time::sleep(MIN_INTERVAL) => {}
+        () = wait_for_view => {}
+        Ok(()) = writes.changed() => writes.mark_changed(),
     }
 }
 
@@ -109,9 +116,9 @@ pub(crate) async fn save_automatic_writes(
     let (mut catch_up_count, mut was_suspended) = (None, false);
     let mut is_loss_accepted = false;
     loop {
-        tokio::time::sleep(incremental_interval.unwrap_or(interval)).await;
-        if incremental_interval.is_some() {
-            wait_for_change(&mut views, &mut waiting_writes).await;
+        match incremental_interval {
+            Some(interval) => wait_for_change(interval, &mut views, &mut waiting_writes).await,
+            None => tokio::time::sleep(interval).await,
         }
         let Some(node) = get_node() else { return };
         // A suspension ends after the view with the missing writes is published, so the plan uses a later view.
@@ -120,7 +127,10 @@ pub(crate) async fn save_automatic_writes(
         let reader = match node.read_view(ViewKind::Latest) {
             Ok(reader) => reader,
             Err(NodeError::Stopped) => return,
-            Err(_) => continue,
+            Err(_) => {
+                (interval, incremental_interval) = (MIN_INTERVAL, None);
+                continue;
+            }
         };
         let (chain, state) = (reader.chain(), (reader.length(), reader.confirmed_length()));
         let checkpoint_count = chain.checkpoint_count();
@@ -208,7 +218,7 @@ pub(crate) async fn save_automatic_writes(
         incremental_interval = has_restrictions.then(|| match is_complete {
             true => MIN_INCREMENTAL_INTERVAL,
             false => (duration * INCREMENTAL_INTERVAL_FACTOR)
-                .clamp(MIN_INCREMENTAL_INTERVAL, MIN_INTERVAL)
+                .clamp(MIN_INCREMENTAL_INTERVAL, MAX_INCREMENTAL_INTERVAL)
                 .max(duration * MIN_INTERVAL_FACTOR),
         });
         let result = match plan {

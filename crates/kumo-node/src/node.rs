@@ -233,6 +233,7 @@ impl Node {
         operations: Vec<Vec<u8>>,
         options: WriteOptions,
     ) -> Result<SavedEntries, NodeError> {
+        self.wait_for_clock_comparison().await;
         self.save_despite_shortages(operations, options).await
     }
 

@@ -60,7 +60,7 @@ pub use replication::missing_logs::{
 pub use rpc::{
     Destination, Method, OutgoingCall, RpcRequest,
     application_queries::ApplicationQuery,
-    ping::{PingRequest, PingResponse},
+    ping::{ClockStepRequest, PingRequest, PingResponse},
 };
 pub use snapshots::member_updates::collect_members;
 pub use snapshots::{SnapshotConfig, SnapshotProgress, is_legacy_page};

@@ -38,6 +38,7 @@ impl Method {
     pub const LOG_ENDS: Self = Self(28);
     pub const IMPORT_NOTICE: Self = Self(29);
     pub const CHECKPOINT_COMPARISON: Self = Self(37);
+    pub const CLOCK_STEP: Self = Self(53);
 }
 
 /// Who is to answer a request.

@@ -331,6 +331,11 @@ pub trait Application: Send + Sync + 'static {
         None
     }
 
+    /// Whether an `operation` with such a time also has a part that only its entry's timestamp dates.
+    fn has_undated_part(&self, _operation: &[u8]) -> bool {
+        false
+    }
+
     /// Whether `operation` could reduce what was set aside for its writer. While such an operation is
     /// unconfirmed and rejected, a merge may still apply it, so no later one of its writer is guaranteed.
     fn may_use_escrow(&self, _operation: &[u8]) -> bool {

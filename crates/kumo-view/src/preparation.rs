@@ -19,6 +19,10 @@ pub struct WriterView<'a> {
     pub clock_offset_ms: i64,
     /// The node's corrected time, if the entry is stamped without that correction because it has a date.
     pub corrected_time_ms: Option<i64>,
+    /// Whether the entry has that correction although it has a date, which its user may have read from the uncorrected clock.
+    pub has_ambiguous_dates: bool,
+    /// The most that a confirmed wall clock may differ from its hub's.
+    pub clock_error_ms: u64,
     /// The members.
     pub membership: &'a kumo_chain::Membership,
     /// Whether the member with the given name has the writer role.

@@ -52,6 +52,8 @@ pub struct WriteGuard<'a> {
     lost_attempt_time_ms: Option<i64>,
     lost_attempt_checkpoint_count: u64,
     corrected_time_ms: Option<i64>,
+    has_ambiguous_dates: bool,
+    clock_error_ms: u64,
     restrictions: Arc<[crate::Restriction]>,
     writer_role_start: u64,
     _lock: MutexGuard<'a, ()>,
@@ -98,6 +100,8 @@ impl<'a> WriteGuard<'a> {
             lost_attempt_time_ms: None,
             lost_attempt_checkpoint_count: 0,
             corrected_time_ms: None,
+            has_ambiguous_dates: false,
+            clock_error_ms: 0,
             restrictions: shared.restrictions.read().clone(),
             writer_role_start: readers[0].find_writer_role_start(&header.writer),
             readers,
@@ -252,6 +256,11 @@ impl<'a> WriteGuard<'a> {
         self.corrected_time_ms = time_ms;
     }
 
+    /// Sets [`WriterView::has_ambiguous_dates`] for the next entries, which is `false` at first.
+    pub fn set_has_ambiguous_dates(&mut self, has_ambiguous_dates: bool) {
+        self.has_ambiguous_dates = has_ambiguous_dates;
+    }
+
     /// Sets [`WriterView::has_precheck`] for the next entries, which is `true` at first.
     pub fn set_has_precheck(&mut self, has_precheck: bool) {
         self.has_precheck = has_precheck;
@@ -277,6 +286,7 @@ impl<'a> WriteGuard<'a> {
                             && precedes_step(clock.steps.own_time_ms))
                 }
             });
+        self.clock_error_ms = clock.map_or(0, |clock| clock.compute_max_error_ms());
         self.clock_offset_ms = clock.map_or(0, |clock| clock.estimate_hub_offset_ms());
     }
 
@@ -422,6 +432,8 @@ impl<'a> WriteGuard<'a> {
             lost_attempt_time_ms: self.lost_attempt_time_ms,
             lost_attempt_checkpoint_count: self.lost_attempt_checkpoint_count,
             corrected_time_ms: self.corrected_time_ms,
+            has_ambiguous_dates: self.has_ambiguous_dates,
+            clock_error_ms: self.clock_error_ms,
             restrictions: &self.restrictions,
             writer_role_start: self.writer_role_start,
             latest,

@@ -1,4 +1,4 @@
-# lastfixes4: two offline clocks that drift apart both stay confirmed (open)
+# lastfixes4: two offline clocks that drift apart both stay confirmed
 
 A model tester found it on 1b8235ea. It is what remains of [upgrades2](upgrades2.md).
 
@@ -8,3 +8,4 @@ A model tester found it on 1b8235ea. It is what remains of [upgrades2](upgrades2
 - **Failed attempt.** A limit of 90 s passes the script, but stopped protected rows within four days offline ([returns1](returns1.md)).
 - **Not tried.** A second, lower limit that applies only to a movement which is recorded shortly after a count.
 - **Test.** `fault_tests/clocks/opposite_drifts_stay_confirmed.py` is an expected failure.
+- **Later fix.** See [wrong clocks](../../ledger/wrong-clocks.md).

@@ -7,3 +7,4 @@
 - **What remains:** Reports date the undated lines of such a batch by the wrong clock. An entry has one timestamp, and the corrected one would bring back [reports1](reports1.md)
   for its dated lines. An added `occurred_at` would change how a line is ordered with counts. A second time in the entry is a format change, which I had no time for.
 - **Tests:** `fault_tests/clocks/dated_batch_removes_clock_correction.py --expiry`, which failed first. Without that flag, and with `--slow`, it is an expected failure.
+- **Later fix.** See [wrong clocks](../../ledger/wrong-clocks.md).

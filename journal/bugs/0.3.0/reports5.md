@@ -7,3 +7,4 @@ A model tester found it on 38096a34.
 - **Fix.** It needs two hubs that agree, or a wall clock that is behind its lower bound.
 - **Tests.** `isolated_hub_misdates_right_tablet.py`, and `a_device_takes_another_time_only_from_several_hubs_and_keeps_it_across_a_reboot`.
 - **Open.** A hub's wrong clock misdates its own lines: `wrong_hub_clock_misdates_own_lines.py` is an expected failure.
+- **Later fix.** See [wrong clocks](../../ledger/wrong-clocks.md).

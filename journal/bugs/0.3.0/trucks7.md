@@ -11,3 +11,4 @@ A model tester found it on real processes.
 - **Cost and limits.** After a clock is set back, dated entries are checked until the time that it had shown. Open: a device that did not sample the hub
   before and after the step, in one boot, does not know of it. Nor does a hub whose clock changes at a reboot.
   `missed_clock_step_misplaces_late_record.py` shows the first as an expected failure.
+- **Later fix.** See [wrong clocks](../../ledger/wrong-clocks.md).

@@ -132,3 +132,20 @@ fn days_of_cover_omit_the_days_before_an_item_was_in_stock() {
         json!([7, 1])
     );
 }
+
+#[test]
+fn days_of_cover_end_with_the_expiry_of_each_lot() {
+    let hub = TestNode::start_founder();
+    for (item, undated_quantity) in [("oil", 100), ("rice", 700)] {
+        hub.write_confirmed(&[
+            add_fields(build_receive("camp", item, 8000), json!({"lot": "A"})),
+            json!({"type": "lot.set", "item": item, "lot": "A", "expires_on": format_time(4)[..10]}),
+            build_receive("camp", item, undated_quantity),
+            build_issue("camp", item, 100),
+        ]);
+    }
+    let items = hub.get_items("/v1/reports/site?site=camp");
+    // The lot lasts for the rest of today and 4 days, or a day less if midnight has just passed.
+    let days = list_fields(items.as_array().unwrap(), "days_of_cover");
+    assert!([json!([4, 10]), json!([3, 9])].contains(&days), "{days}");
+}

@@ -10,7 +10,7 @@ use serde_json::{Value, json};
 use tokio::time::{Instant, sleep};
 
 use super::run_on_new_cluster;
-use crate::client::{ClientError, NodeClient};
+use crate::client::{ClientError, NodeClient, Receipt};
 use crate::emulator::LinkArgs;
 use crate::launcher::{Cluster, ClusterConfig, ClusterPlan, ProgramArgs};
 use crate::output::{print_result, print_step};
@@ -217,7 +217,8 @@ impl SharesArgs {
         for (&node, &(item, lot)) in last_camp.iter().zip(&rows) {
             let (client, start) = (cluster.get_client(node), Instant::now());
             let issue = build_movement("issue", site, item, lot, ROW_QUANTITY);
-            receipts.push((client, client.write_operation(&issue).await?));
+            let receipt: Receipt = client.fetch_json(client.build_write(&issue, "")).await?;
+            receipts.push((client, receipt));
             whole_row_seconds.push(start.elapsed().as_secs_f64());
         }
 

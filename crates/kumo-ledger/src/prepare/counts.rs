@@ -38,13 +38,18 @@ impl Preparer<'_> {
                 )
             });
         }
+        // The reconciler would compare the date with the corrected clock.
+        if self.view.has_ambiguous_dates && options.occurred_at.is_some() {
+            observed.recount_causes |= RecountCauses::UNCERTAIN_TIME;
+        }
         let Ok(()) = movement.visit_observed_counts(|key, delta, counts| {
             let row = self.executor.find_stock(key);
             counts.counts = row.count_since(row.counts, self.executor.period);
             counts.is_before_count = false;
             // A reconcile compares a date with this clock, if a count merges later.
             let is_compared = row.was_counted() || options.occurred_at.is_some();
-            observed.has_unconfirmed_clock |= self.view.has_unconfirmed_clock && is_compared;
+            observed.has_unconfirmed_clock |= self.view.has_unconfirmed_clock && is_compared
+                || self.may_precede_count_by_drift(&row, options.occurred_at);
             let is_protected_claim = |this: &mut Self| {
                 delta < 0 && !options.is_completed && this.executor.is_escrow_owner(key).is_some()
             };
@@ -119,6 +124,20 @@ impl Preparer<'_> {
         });
     }
 
+    /// Whether a movement follows the last count of `row` by more than the rules' margin, but by so little that two
+    /// confirmed clocks which have drifted apart explain it. The margin allows for one such clock and an exact one.
+    fn may_precede_count_by_drift(&self, row: &StockRow, occurred_at: Option<u64>) -> bool {
+        let error_seconds = (self.view.clock_error_ms / 1000).min(MAX_CLOCK_DIFFERENCE_SECONDS);
+        let added_seconds = error_seconds.saturating_sub(kumo_clock::MAX_STEP_MS / 1000);
+        let (time, margin) = match occurred_at {
+            Some(time) => (time, MAX_CLOCK_DIFFERENCE_SECONDS),
+            None => (self.now(), RECORDING_MARGIN_SECONDS),
+        };
+        (row.counted_at()).is_some_and(|counted_at| {
+            (1..=added_seconds).contains(&time.saturating_sub(counted_at + margin))
+        })
+    }
+
     /// Returns [`WriterView::lost_attempt_time_ms`](kumo_view::WriterView::lost_attempt_time_ms) in Unix seconds.
     fn get_lost_attempt_time(&self) -> Option<u64> {
         (self.view.lost_attempt_time_ms)
@@ -181,6 +200,9 @@ impl Preparer<'_> {
             });
         count.observed_balance = shown_quantity.or(Some(row.balance));
         observed.has_unconfirmed_clock = self.view.has_unconfirmed_clock;
+        if self.view.has_ambiguous_dates && count.occurred_at.is_some() {
+            observed.recount_causes |= RecountCauses::UNCERTAIN_TIME;
+        }
         let instance = observed.client_instance.take();
         let is_other_instance = match instance {
             Some(instance) => !row.has_instance(instance),

@@ -64,6 +64,8 @@ fn execute_corrections<'a>(
         lost_attempt_time_ms: None,
         lost_attempt_checkpoint_count: 0,
         corrected_time_ms: None,
+        has_ambiguous_dates: false,
+        clock_error_ms: 0,
         may_lack_own_writes: false,
         restrictions: &[],
         writer_role_start: 0,

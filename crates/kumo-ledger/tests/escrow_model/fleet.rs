@@ -40,7 +40,7 @@ pub struct Entry {
     /// The entries that its writer had.
     pub dependencies: EntrySet,
     bytes: Vec<u8>,
-    checkpoint_count: usize,
+    pub checkpoint_count: usize,
 }
 
 /// The state after some checkpoints, or a node's latest view.
@@ -49,7 +49,7 @@ pub struct State {
     pub rows: Replay<'static>,
     pub entries: EntrySet,
     pub membership: Membership,
-    outcomes: Vec<(usize, Outcome)>,
+    pub outcomes: Vec<(usize, Outcome)>,
     rules_version: u32,
     period_starts: Vec<u64>,
 }
@@ -298,6 +298,8 @@ impl Fleet {
             lost_attempt_time_ms: None,
             lost_attempt_checkpoint_count: 0,
             corrected_time_ms: None,
+            has_ambiguous_dates: false,
+            clock_error_ms: 0,
             may_lack_own_writes: disk.is_suspended,
             restrictions: match disk.is_suspended {
                 true => &self.restrictions[node],

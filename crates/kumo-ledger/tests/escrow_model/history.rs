@@ -225,11 +225,35 @@ impl History {
         self.raise_rules();
         self.fleet.run_until_idle()?;
         self.check_spenders()?;
+        self.check_outcomes()?;
         self.end_restrictions()?;
         if self.has_rules_6 {
             self.check_demand()?;
         }
         self.spend_shelves()
+    }
+
+    /// Fails if the merge has found too little stock for an issue whose writer had the protection and the last rules.
+    /// A demotion can reject the grant that an issue draws on, and an override draws on none.
+    fn check_outcomes(&self) -> Result<(), String> {
+        let (fleet, has_demotion) = (&self.fleet, self.demotion_counts != [0; _]);
+        for &(index, outcome) in &fleet.checkpoints.last().unwrap().outcomes {
+            let entry = &fleet.entries[index];
+            let is_protection = |&other: &usize| fleet.entries[other].json["protected"] == true;
+            if outcome.reason() == Some(kumo_ledger::reason::INSUFFICIENT_STOCK)
+                && self.has_rules_6
+                && !has_demotion
+                && entry.json["type"] == "stock.issue"
+                && entry.json["override_escrow"] != true
+                && entry.checkpoint_count >= self.raise_count
+                && (fleet.checkpoints[entry.checkpoint_count].entries.iter()).any(is_protection)
+            {
+                return Err(format!(
+                    "the merge rejects issue {index} as `insufficient_stock`"
+                ));
+            }
+        }
+        Ok(())
     }
 
     /// Returns the writers that know of their last demotion, if they had one.

@@ -1,6 +1,7 @@
 //! Random histories of protected stock on the ledger's own precheck, planner and rules, judged by the physical shelves.
 //!
 //! - After every step, all members together can take at most what a shelf has, apart from events that one has not received.
+//! - No merge rejects an issue for a shortage.
 //! - Connected nodes stop writing, whatever their clocks show.
 //! - After a count, one device can get a whole shelf on demand. The members of a site can issue it together, and each has a part.
 //!

@@ -460,3 +460,20 @@ fn the_refusal_to_reverse_a_duplicate_names_the_other_attempt() {
     let message = view.assert_refused("ana", build_decision("entry.reverse", &retry), "not_found");
     assert!(message.contains("another attempt"), "{message}");
 }
+
+#[test]
+fn drift_of_its_clock_extends_the_margin_in_which_a_movement_flags_a_count() {
+    for (error_seconds, delay_seconds, is_flagged) in
+        [(30, 781, false), (125, 875, true), (125, 876, false)]
+    {
+        let mut view = View::new().with_stock(100);
+        view.write("ana", build_count(70));
+        view.timestamp_ms += 1000 * delay_seconds;
+        view.clock_error_ms = 1000 * error_seconds;
+        view.write("bo", build_issue(20));
+        assert_eq!(
+            view.get_row(["north", "rice", ""]).needs_recount(),
+            is_flagged
+        );
+    }
+}

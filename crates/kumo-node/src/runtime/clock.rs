@@ -6,12 +6,16 @@ use std::{fs, io};
 
 use kumo_clock::{ClockId, ClockState, ClockTracker, SystemReading};
 use kumo_replica::Time;
+use kumo_view::ViewKind;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 
 use crate::Node;
 
+/// Allows for one round of samples that times out, because the links were not up yet.
+const COMPARISON_TIMEOUT: Duration = Duration::from_secs(5);
+const COMPARISON_POLL_INTERVAL: Duration = Duration::from_millis(20);
 const FILE_NAME: &str = "clock.json";
 
 /// The content of [`FILE_NAME`]. Its loss only leaves entries unverified, so it is never synced.
@@ -33,6 +37,10 @@ struct State {
     offset_ms: i64,
     /// The clock of the last reading.
     clock: Option<ClockId>,
+    /// The [`own_time_ms`](kumo_clock::ClockSteps::own_time_ms) of the last reading.
+    step_time_ms: Option<i64>,
+    /// When this process last saw that change.
+    step_instant: Option<Instant>,
 }
 
 pub(crate) struct Clock {
@@ -58,6 +66,8 @@ impl Clock {
         Self {
             origin: Instant::now(),
             state: Mutex::new(State {
+                step_time_ms: stored.tracker.get_steps().own_time_ms,
+                step_instant: None,
                 stored,
                 offset_ms,
                 clock: None,
@@ -128,6 +138,11 @@ impl Clock {
         if state.clock.replace(clock.reading.clock) != Some(clock.reading.clock) {
             self.changed.notify_one();
         }
+        if std::mem::replace(&mut state.step_time_ms, clock.steps.own_time_ms)
+            != clock.steps.own_time_ms
+        {
+            state.step_instant = Some(Instant::now());
+        }
         (wall_clock_ms.saturating_add(clock.correction_ms), clock)
     }
 
@@ -184,6 +199,30 @@ impl Node {
                 .find_majority_offset_ms(state.reading.clock)
         }))
         .unwrap_or_else(|| state.get_hub_offset_ms())
+    }
+
+    /// Just after a step of a hub's clock, waits until the other hubs have confirmed or corrected it. Without a quorum,
+    /// or with fewer than three hubs, there is nothing to wait for.
+    pub(crate) async fn wait_for_clock_comparison(&self) {
+        let is_pending = || {
+            let state = self.read_clock_state();
+            let step_instant = self.shared().clock.state.lock().step_instant;
+            step_instant.is_some_and(|instant| instant.elapsed() < COMPARISON_TIMEOUT)
+                && !state.is_confirmed
+                && state.majority_sample.is_none()
+                && self.read_view(ViewKind::Latest).is_ok_and(|reader| {
+                    let keys = &reader.chain().confirmers().keys;
+                    keys.len() > 2 && keys.contains(&self.public_key())
+                })
+        };
+        while is_pending()
+            && self
+                .get_status()
+                .await
+                .is_ok_and(|status| status.has_quorum)
+        {
+            tokio::time::sleep(COMPARISON_POLL_INTERVAL).await;
+        }
     }
 
     /// Returns the clock that stamps new entries, and the sample that verifies it.

@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use kumo_clock::{ClockId, ClockSample};
 use kumo_log::codec;
-use kumo_replica::{Destination, PingRequest, PingResponse, Reply, Request, RpcRequest};
+use kumo_replica::{
+    ClockStepRequest, Destination, PingRequest, PingResponse, Reply, Request, RpcRequest,
+};
 use kumo_view::ViewKind;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -32,6 +34,8 @@ pub(super) async fn run_sampler(client: &Arc<BackgroundClient>) {
     let (clock, mut routes) = (&client.shared.clock, client.shared.hub_route.subscribe());
     let (mut due_at, mut retry_interval, mut last_inputs) =
         (Instant::now(), MIN_RETRY_INTERVAL, None);
+    // The hub clock whose earlier steps this process has asked for.
+    let mut step_clock = None;
     loop {
         let route = *routes.borrow_and_update();
         if route.confirmer_epoch.is_some() {
@@ -52,7 +56,8 @@ pub(super) async fn run_sampler(client: &Arc<BackgroundClient>) {
                 has_succeeded = sample_other_hubs(client).await;
                 due_at = Instant::now() + HUB_INTERVAL;
             } else if route.is_in_hub_contact {
-                has_succeeded = sample_nearest_hub(client).await;
+                has_succeeded = sample_nearest_hub(client).await
+                    && fetch_hub_step(client, &mut step_clock).await;
                 // More hubs may be reachable soon, or the wrong clock may be set.
                 if clock.read_state().has_unresolved_difference() {
                     due_at = Instant::now() + retry_interval;
@@ -86,6 +91,31 @@ async fn sample_nearest_hub(client: &Arc<BackgroundClient>) -> bool {
         false => Vec::new(),
     };
     shared_clock.with_tracker(|tracker| tracker.record_compared_sample(clock, sample, &samples));
+    true
+}
+
+/// Asks an only hub for the steps of its clock, unless the sampled one is `step_clock`. Its counts had no other clock to
+/// show that their times were wrong. Returns false if it must be repeated.
+async fn fetch_hub_step(client: &BackgroundClient, step_clock: &mut Option<ClockId>) -> bool {
+    let clock = &client.shared.clock;
+    let hub_clock = clock.read_state().sample.map(|sample| sample.hub.clock);
+    let has_only_hub = (client.shared.view.read(ViewKind::Latest))
+        .map(|reader| reader.chain().confirmers().keys.len() == 1);
+    if has_only_hub.is_none() {
+        return false;
+    } else if hub_clock == *step_clock || has_only_hub == Some(false) {
+        return true;
+    }
+    let call = Request::Call(ClockStepRequest.to_call(Destination::NearestConfirmer));
+    let Ok(Ok(Reply::Answer(body))) = timeout(DEVICE_TIMEOUT, client.send_request(call)).await
+    else {
+        return false;
+    };
+    // A hub of release 0.4.0 lacks the method.
+    if let Some(Ok(time_ms)) = body.map(|body| codec::decode("response", &body)) {
+        clock.with_tracker(|tracker| tracker.record_hub_step(time_ms));
+    }
+    *step_clock = hub_clock;
     true
 }
 

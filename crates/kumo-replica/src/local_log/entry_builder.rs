@@ -37,7 +37,17 @@ pub(super) fn build_entries(
             error => RequestError::from(error),
         };
         let corrected_time_ms = time.compute_timestamp_ms();
-        let time = time.select_for_date(|| guard.application().find_absolute_time_ms(operation));
+        let dated_time =
+            time.select_for_date(|| guard.application().find_absolute_time_ms(operation));
+        // An entry has one timestamp, which must be right for the parts without a date.
+        let has_ambiguous_dates = dated_time.wall_clock_ms != time.wall_clock_ms
+            && guard.application().has_undated_part(operation);
+        let time = if has_ambiguous_dates {
+            time
+        } else {
+            dated_time
+        };
+        guard.set_has_ambiguous_dates(has_ambiguous_dates);
         let timestamp_ms = time.compute_timestamp_ms();
         guard.set_timestamp_ms(timestamp_ms);
         guard.set_corrected_time_ms(Some(corrected_time_ms).filter(|&ms| ms != timestamp_ms));

@@ -186,7 +186,8 @@ impl LocalWriter {
             return Ok(reply);
         }
         let mut evidence_schedule = self.evidence_schedule;
-        let now_ms = env.time().compute_timestamp_ms();
+        let time = env.time().apply_hub_correction();
+        let now_ms = time.compute_timestamp_ms();
         requests.describe_lost_attempt(storage, &mut guard, now_ms);
         let attach_evidence = |operation: &[u8], clock| {
             // Its evidence is all that such an entry records. Another write may just have carried the same.
@@ -198,14 +199,7 @@ impl LocalWriter {
                     .attach_clock_evidence(operation, evidence)
             })
         };
-        let entries = build_entries(
-            &mut guard,
-            &write,
-            &requests,
-            env.time(),
-            &heads,
-            attach_evidence,
-        )?;
+        let entries = build_entries(&mut guard, &write, &requests, time, &heads, attach_evidence)?;
         if let Some(reply) = requests.check_duplicates(storage, &guard, &write, &entries)? {
             return Ok(reply);
         }

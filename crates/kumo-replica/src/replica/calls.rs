@@ -20,7 +20,11 @@ use crate::{
         divergence::answer_checkpoint_request, missing_logs::EntrySources,
         retired_logs::knows_all_logs,
     },
-    rpc::{CompletedCall, IncomingCall, Method, ping::answer_ping, router::Delivery},
+    rpc::{
+        CompletedCall, IncomingCall, Method,
+        ping::{answer_clock_step, answer_ping},
+        router::Delivery,
+    },
 };
 
 impl Replica {
@@ -69,6 +73,7 @@ impl Replica {
         match call.method {
             _ if self.is_observer => call.send_failure(env),
             Method::PING => answer_ping(call.decode(env)?, context),
+            Method::CLOCK_STEP => answer_clock_step(call.decode(env)?, env),
             Method::REQUEST_TAGS => self.key_reload.answer_request(call.decode(env)?, context),
             Method::APPLICATION_QUERY => self
                 .application_queries

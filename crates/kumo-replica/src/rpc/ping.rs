@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::{Call, Method, RpcRequest};
-use crate::context::Context;
+use crate::context::{Context, environment::Environment};
 
 /// Asks a member how far it is.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -32,4 +32,18 @@ pub(crate) fn answer_ping(call: Call<PingRequest>, context: &mut Context) {
         clock: context.env.time().clock.map(|clock| clock.reading),
     };
     call.responder.send_response(&mut context.env, &response);
+}
+
+/// Asks a hub for the [latest time](kumo_clock::ClockSteps::own_time_ms) that its wall clock has shown around a step.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ClockStepRequest;
+
+impl RpcRequest for ClockStepRequest {
+    const METHOD: Method = Method::CLOCK_STEP;
+    type Response = Option<i64>;
+}
+
+pub(crate) fn answer_clock_step(call: Call<ClockStepRequest>, env: &mut Environment) {
+    let time_ms = env.time().clock.and_then(|clock| clock.steps.own_time_ms);
+    call.responder.send_response(env, &time_ms);
 }

@@ -154,6 +154,7 @@ impl SimulatedClocks {
                     correction_ms: 0,
                     min_hub_time_ms: None,
                     steps: Default::default(),
+                    majority_sample: None,
                 });
             }
             tokio::time::sleep(SAMPLE_POLL_INTERVAL).await;

@@ -101,7 +101,9 @@ impl Fleet {
             clock: Some(node_clock),
             ..Default::default()
         };
-        let time = time.select_for_date(|| Ledger.find_absolute_time_ms(write.operation));
+        let time = time
+            .apply_hub_correction()
+            .select_for_date(|| Ledger.find_absolute_time_ms(write.operation));
         let (wall_clock_ms, clock) = (time.wall_clock_ms, time.clock.unwrap());
         let (log, checkpoint_count) = (node.log, node.disk.checkpoint_count);
         let id = EntryId {
@@ -194,6 +196,8 @@ impl Fleet {
             lost_attempt_time_ms: None,
             lost_attempt_checkpoint_count: 0,
             corrected_time_ms: None,
+            has_ambiguous_dates: false,
+            clock_error_ms: 0,
             may_lack_own_writes: false,
             restrictions: &[],
             writer_role_start: 0,
