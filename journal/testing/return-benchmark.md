@@ -30,6 +30,27 @@ One run each of 0.4.0 on 32 cores, beside other builds, with rich data, fast upl
 The guess that signing would dominate the setup was wrong. In a `perf` profile with camps of 4, the benchmark had 19% of the samples, and the nodes' compute and core threads 71%, mostly to verify
 signatures. `--entries-per-signature` avoids that. It is 1 by default, because a relay in the field has one run per entry to upload.
 
-## The limit
+## Wrong measures
 
-The limit adds the upload and the download. A small run beat it, with 7.9 s against 12.9, because camps followed the checkpoints during the upload. The table therefore shows its three parts.
+- **A camp's download** was first that of its busiest device. On `bgan` that gave 1.5 MB in 34 s, which is more than the link carries: the relay passes the data on with less compression.
+  It now counts only a device that is linked to a hub. The limit uses that figure, so two small runs had seemed to beat their limits.
+- **A hub's tail** was first counted against its view, whose lag then looked like 875,000 unconfirmed entries. It is now counted against the hub's checkpoints.
+
+## The overload test
+
+`fault_tests/replication/returning_camps_overload_hubs.py` returns twice the admission window to five hubs. One run each, on four busy cores; the figures are those of the worst hub.
+
+| Nodes | Anchors | Unconfirmed entries | Applies per entry |
+| --- | --- | --- | --- |
+| 0.4.0 | 96 | 1,576,000 | 1.44 |
+| With credit | 0 | 307,000 | 1.00 |
+| 0.4.0, three hubs paused for 4 s | 52 | 1,516,000 | 1.53 |
+| With credit, the same pause | 0 | 452,000 | 1.39 |
+
+During the pause, the other hubs seem to execute their tails, so that case allows one more execution of a window. Without a pause, the limit is 1.05. That depends on how quickly checkpoints
+follow each other, so the case is an extended one: with the first version of credit and a million operations, a debug build gave 1.09.
+
+## Verification
+
+The plain replay checked 2.4 million entries in 16 s on four busy cores. Its one thread had 36% of the samples, the parsing of history pages 40%, and the hub that served them 23%.
+The replay is sequential by design, so it was not changed.

@@ -130,6 +130,15 @@ impl NodeRecord {
         &self.statuses[index.min(self.statuses.len() - 1)]
     }
 
+    /// Returns the bytes that a device had received by `time` while it was linked to a hub. The other devices of its camp
+    /// get more, since a LAN carries the same data with less compression.
+    pub fn count_download(&self, time: f64) -> u64 {
+        let pairs = self.statuses.windows(2).filter(|pair| pair[1].time <= time);
+        (pairs.filter(|pair| pair[0].has_uplink || pair[1].has_uplink))
+            .map(|pair| pair[1].counters.bytes_received - pair[0].counters.bytes_received)
+            .sum()
+    }
+
     /// Returns when the node first served a confirmed view of at least `length` entries.
     pub fn find_completion(&self, length: u64) -> Option<f64> {
         let polled = (self.confirmed_lengths.iter()).find(|(other, _)| *other >= length);

@@ -22,6 +22,8 @@ const LIMIT_ROUND_TRIPS: f64 = 5.0;
 /// An upload has ended at this share of its bytes. The rest are fresh writes and acknowledgments.
 const UPLOAD_END_PERCENT: u64 = 98;
 const MAX_TIMELINE_ROWS: f64 = 20.0;
+/// A device that merges sooner after the 90% has too few samples for the shares of its time.
+const MIN_TAIL_SECONDS: f64 = 0.2;
 const LAST_CAMP_COUNT: usize = 5;
 
 /// The seconds until 50%, 90% and all had finished. A share that did not finish is `None`.
@@ -345,13 +347,13 @@ impl<'a> Analysis<'a> {
         Some(times.fold(confirmation_time, f64::min))
     }
 
-    /// Returns the bytes that the busiest of a camp's `devices` had received when it had merged.
+    /// Returns the bytes that the relays among a camp's `devices` had received when they had merged.
     fn count_download(&self, devices: &[&NodeRecord]) -> u64 {
         let count_bytes = |device: &&NodeRecord| {
             let time = self.recording.find_merge_time(device).unwrap_or(f64::MAX);
-            device.find_later_status(time).counters.bytes_received
+            device.count_download(device.find_later_status(time).time)
         };
-        devices.iter().map(count_bytes).max().unwrap_or(0)
+        devices.iter().map(count_bytes).sum()
     }
 
     fn compute_limit(&self) -> Limit {
@@ -479,7 +481,7 @@ impl<'a> Analysis<'a> {
                 (&device.profile[..], merge_time.unwrap_or(end))
             })
         };
-        let last_devices = devices().filter(|(_, time)| *time > middle);
+        let last_devices = devices().filter(|(_, time)| *time > middle + MIN_TAIL_SECONDS);
         [
             TimeShares::compute((self.hubs.iter()).map(|hub| (&hub.profile[..], start..middle))),
             TimeShares::compute(

@@ -103,3 +103,18 @@ fn an_unconfirmed_write_counts_until_the_end_and_each_camp_from_its_own_backlog(
         ["1.00 / 7.00 of 2, 1 unfinished", "1.00 / 1.00 of 1"]
     );
 }
+
+#[test]
+fn a_download_omits_what_devices_receive_without_a_link_to_a_hub() {
+    let mut recording = create_recording();
+    recording.nodes[3].camp_index = Some(0);
+    for (node, bytes_per_second) in [(2, 100), (3, 1_000)] {
+        for (status, second) in recording.nodes[node].statuses.iter_mut().zip(0..) {
+            status.counters.bytes_received = second * bytes_per_second;
+            status.has_uplink &= node == 2;
+        }
+    }
+    recording.camps.truncate(1);
+    recording.camps[0].operation_count = 20;
+    assert_eq!(ReturnReport::new(&recording).camp_download_bytes.max, 600.0);
+}

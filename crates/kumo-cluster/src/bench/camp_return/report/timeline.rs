@@ -49,7 +49,11 @@ impl TimelineRow {
                 .count(),
             merged_hub_count: recording.list_hubs().filter(is_merged).count(),
             merged_device_count: recording.list_devices().filter(is_merged).count(),
-            downloaded_bytes_max: devices().map(|x| x.bytes_received).max().unwrap_or(0),
+            downloaded_bytes_max: recording
+                .list_devices()
+                .map(|x| x.count_download(time))
+                .max()
+                .unwrap_or(0),
             leaders: leaders.map(|hub| hub.name.clone()).collect(),
         }
     }
