@@ -40,8 +40,8 @@ struct RecallOutflow {
     site: String,
     /// The spelling of the lot in this entry.
     // A hub of release 0.4.0 or earlier omits it, and searches for the exact name.
-    #[serde(default)]
-    lot: String,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    lot: Option<String>,
     #[serde(flatten)]
     origin: LineOrigin,
     /// `confirmed`, `tentative`, or `rejected` for an open conflict.
@@ -67,7 +67,7 @@ impl RecallOutflow {
         } = line;
         Self {
             site,
-            lot,
+            lot: Some(lot),
             origin,
             status,
             operation_type,
@@ -95,7 +95,7 @@ impl LotOutflows {
         let mut outflows = Vec::<RecallOutflow>::new();
         for result in results {
             let get_key =
-                |outflow: &RecallOutflow| [&outflow.origin.id, &outflow.lot].map(String::clone);
+                |outflow: &RecallOutflow| (outflow.origin.id.clone(), outflow.lot.clone());
             let earlier_keys = BTreeSet::from_iter(outflows.iter().map(get_key));
             let is_new = |outflow: &RecallOutflow| !earlier_keys.contains(&get_key(outflow));
             outflows.extend(result.outflows.into_iter().filter(is_new));
@@ -121,8 +121,8 @@ impl HistorySearch for LotSearch {
         context: SearchContext<'_>,
     ) -> Result<LotOutflows, ViewError> {
         let (mut result, reader) = (decode_answer::<LotOutflows>(answer)?, context.reader);
-        for outflow in (result.outflows.iter_mut()).filter(|outflow| outflow.lot.is_empty()) {
-            outflow.lot.clone_from(&self.lot);
+        for outflow in &mut result.outflows {
+            outflow.lot.get_or_insert_with(|| self.lot.clone());
         }
         let (confirmed, request) = (
             reader.to_confirmed(),
@@ -209,7 +209,10 @@ impl LotSearch {
                             && let Some(outflow) = (outflows.iter_mut()).rfind(|outflow| {
                                 outflow.origin.id == id
                                     && outflow.site == site
-                                    && outflow.lot.as_bytes() == posting.lot
+                                    && outflow
+                                        .lot
+                                        .as_ref()
+                                        .is_some_and(|lot| lot.as_bytes() == posting.lot)
                             })
                         {
                             outflow.change = outflow.change.saturating_add(posting.nominal_delta);
@@ -260,7 +263,7 @@ impl LotSearch {
                         let [note, operator] = read_batch_annotations(conflict.operation);
                         outflows.push(RecallOutflow {
                             site: convert_text(site),
-                            lot: convert_text(line.lot),
+                            lot: Some(convert_text(line.lot)),
                             origin: LineOrigin {
                                 id: conflict.id.to_string(),
                                 time: String::new(),
