@@ -45,4 +45,5 @@ So every checker fails on the old logic. `scenarios/overload.rs` also plants a d
 - The final check of a device's history took two thirds of a run's real time, because it tried each pruned position. The mode skips as many positions as its scale.
 - Core steps of 50 to 165 ms on the new logic were an error of the scale: they hashed or split one batch of about 500 entries, because a run of 64 KiB and the 256 fresh writes are not scaled. A real
   batch has 32 times as many entries, not 256 times, so the checker now takes a step at that factor. The table above has the earlier, full factor of 128. The thread's clock still advances by the full cost.
+- A step of 0.5 s after a split encoded one block and its pages, which fits the forced spill of `Storage::maintain`. Blocks are not scaled, so that block stood for ten real ones. The time of a step is therefore not checked after a split.
 - A planted view that never defers its tail stayed within the limit on applies, so it tests nothing and is not kept.

@@ -190,15 +190,23 @@ impl OverloadReport {
         let value = find_max(run.hubs, |hub| {
             to_milliseconds(hub.max_core_step * STEP_SCALE / run.scenario.scale)
         });
+        // After a split, a step may spill one block. Blocks are not scaled, so its time says nothing.
+        let is_split = matches!(run.scenario.fault, Some(HubFault::Split(_)));
+        let limit = (!is_split).then(|| to_milliseconds(MAX_CORE_STEP));
         self.add_measurement(
             BoundedSteps,
             "milliseconds of a hub's core step",
             value,
-            to_milliseconds(MAX_CORE_STEP),
+            limit,
         );
+        for (name, nodes) in [
+            ("blocks decoded on a hub's core thread", run.hubs),
+            ("blocks decoded on a device's core thread", run.devices),
+        ] {
+            let value = find_max(nodes, |node| node.core_block_count as f64);
+            self.add_measurement(BoundedSteps, name, value, 0.0);
+        }
         let nodes = &[run.hubs, run.devices].concat();
-        let value = find_max(nodes, |node| node.core_block_count as f64);
-        self.add_measurement(BoundedSteps, "blocks decoded on a core thread", value, 0.0);
         let value =
             find_max(nodes, |node| node.work[WorkKind::DecodedEntry] as f64) / run.entry_count;
         self.add_measurement(LinearWork, "decodes per entry on a node", value, 12.0);

@@ -93,9 +93,11 @@ fn a_split_heals_during_a_merge() -> TestResult {
 }
 
 #[test]
-#[should_panic(expected = "BoundedSteps")]
-fn known_issue_a_core_step_takes_long_after_a_split() {
-    SPLIT_REPORT.check_invariants().unwrap();
+#[should_panic(expected = "blocks decoded")]
+fn known_issue_a_core_thread_decodes_a_spilled_block_after_a_split() {
+    SPLIT_REPORT
+        .check_invariant(Invariant::BoundedSteps)
+        .unwrap();
 }
 
 #[test]
