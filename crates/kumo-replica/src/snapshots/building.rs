@@ -31,8 +31,8 @@ const MINOR_BUILD_PAUSE_PER_ROW: Duration = Duration::from_micros(3);
 /// A few changes rewrite every chunk. A device therefore stores only this many snapshots per
 /// [view interval](Candidates::get_view_interval), so that it writes a constant number of bytes per entry.
 const COPIES_PER_VIEW_INTERVAL: u64 = 4;
-/// For this long, a confirmer builds no major candidate that the announced backlog will replace. It is less than the
-/// time for which a subscriber waits for the end of a backlog, so that one which stops waiting finds a snapshot.
+/// For this long, a confirmer builds no major candidate that the announced backlog will replace, unless a subscriber
+/// of its own awaits it. It is less than the time for which a subscriber waits for the end of a backlog, so that one which stops waiting finds a snapshot.
 const MAX_MAJOR_BUILD_DEFERRAL: Duration = Duration::from_secs(45);
 
 /// A build in progress. Each job stores one chunk, so that peers get it at once, and other jobs their turn.
@@ -73,6 +73,8 @@ pub(crate) struct Demand {
     pub is_view_incomplete: bool,
     /// The unconfirmed entries that this confirmer knows of.
     pub backlog_count: u64,
+    /// A subscriber of this confirmer advances by steps, and waits for the next snapshot.
+    pub is_awaited: bool,
 }
 
 impl Demand {
@@ -82,7 +84,11 @@ impl Demand {
         env: &mut Environment,
         work: impl FnOnce() -> SnapshotJobOutput + Send + 'static,
     ) {
-        match self.has_unstored_request || self.has_fast_forward_target || self.needs_base {
+        match self.is_awaited
+            || self.has_unstored_request
+            || self.has_fast_forward_target
+            || self.needs_base
+        {
             true => env.start_bulk_job(|| work().into()),
             false => env.start_job(|| work().into()),
         }
@@ -224,10 +230,14 @@ impl Builder {
         let major = unbuilt
             .rfind(|candidate| candidate.is_major)
             .filter(|major| {
-                expected_length < major.confirmed_length() + major_interval || !self.is_merging || {
-                    let (deferred_at, _) = *self.deferral.get_or_insert((env.now(), newest_count));
-                    env.is_due(deferred_at + MAX_MAJOR_BUILD_DEFERRAL)
-                }
+                expected_length < major.confirmed_length() + major_interval
+                    || !self.is_merging
+                    || demand.is_awaited
+                    || {
+                        let (deferred_at, _) =
+                            *self.deferral.get_or_insert((env.now(), newest_count));
+                        env.is_due(deferred_at + MAX_MAJOR_BUILD_DEFERRAL)
+                    }
             });
         let major_count = major.map(Candidate::checkpoint_count);
         let debounced_at = last.captured_at + self.config.debounce_delay;

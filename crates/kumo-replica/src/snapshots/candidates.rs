@@ -26,6 +26,8 @@ use crate::{context::environment::Environment, snapshots::catalog::Catalog};
 const MIN_VIEW_INTERVAL_COUNT: u64 = 4;
 /// The major interval, in view intervals. Builds then take about 0.05 µs per entry under sustained load.
 const MAJOR_VIEW_INTERVAL_COUNT: u64 = 4;
+/// While subscribers advance by steps, major candidates are this many times as frequent.
+const AWAITED_MAJOR_RATIO: u64 = 2;
 /// While a snapshot is urgent, each multiple of this checkpoint count is major too.
 const URGENT_MAJOR_CHECKPOINT_COUNT: u64 = 64;
 
@@ -294,9 +296,15 @@ impl Candidates {
     }
 
     /// Takes the new captures, compares one with its certified snapshot, and releases those that will not
-    /// be built.
-    pub fn collect_candidates(&mut self, catalog: &Catalog, env: &mut Environment) {
-        let major_interval = self.get_major_interval(catalog.row_count());
+    /// be built. `is_awaited` says whether a subscriber waits for the next snapshot.
+    pub fn collect_candidates(
+        &mut self,
+        catalog: &Catalog,
+        env: &mut Environment,
+        is_awaited: bool,
+    ) {
+        let major_interval = self.get_major_interval(catalog.row_count())
+            / if is_awaited { AWAITED_MAJOR_RATIO } else { 1 };
         let captures = std::mem::take(&mut *self.observed.lock_captures());
         for (previous_length, capture) in captures {
             self.list

@@ -252,8 +252,9 @@ impl SnapshotManager {
     pub fn install_snapshot(&mut self, context: &mut Context, member_updates: &MemberUpdates) {
         self.chain_filter
             .advance(context, &mut self.catalog, &mut self.downloader);
+        let is_awaited = self.uploader.uploads().is_snapshot_awaited();
         self.candidates
-            .collect_candidates(&self.catalog, &mut context.env);
+            .collect_candidates(&self.catalog, &mut context.env, is_awaited);
         self.certification
             .advance(context, &mut self.catalog, &mut self.candidates);
         self.candidates.select_copy_target(&self.catalog);
@@ -584,6 +585,7 @@ impl SnapshotManager {
                 .uploads()
                 .has_unstored_request(self.catalog.stored_chunks()),
             backlog_count: peers.get_fleet_backlog(),
+            is_awaited: self.uploader.uploads().is_snapshot_awaited(),
             is_view_incomplete: self.view.get_status().needs_snapshot,
         }
     }

@@ -13,7 +13,7 @@ use kumo_sync::{
     replication::{Access, EntryExchange, Message, Peer, Peers, Subscriptions},
     snapshot::{
         BaseReport, Bases, Forecast, GrowthMeter, Inventory, PendingRowStream, ReplayLimits,
-        RowPiece, RowRequest, SharedSnapshot, SnapshotMessage, Uploads,
+        RowPiece, RowRequest, SharedSnapshot, SnapshotMessage, StoredEntries, Uploads,
         rows::{EncodingJob, IdleLink, RowSender},
         send_message,
     },
@@ -183,7 +183,11 @@ impl Uploader {
                 streaming_margin_bytes: u64::MAX,
             },
         };
-        let count_stored_entries = |link| exchange.count_awaited_entries(link, |_| u64::MAX);
+        let count_stored_entries = |link| StoredEntries {
+            count: exchange.count_awaited_entries(link, |_| u64::MAX),
+            confirmed_count: exchange
+                .count_awaited_entries(link, |log| context.storage.chain().get_log_length(log)),
+        };
         self.uploads.advance(
             context.env.now(),
             &mut context.peers,

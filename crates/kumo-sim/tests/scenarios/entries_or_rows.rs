@@ -35,8 +35,8 @@ fn separate_camps(cluster: &mut Cluster, camp_count: usize) {
     }
 }
 
-/// Puts of random values to few keys, so that their rows are far smaller than they are.
-fn format_puts(seed: u64) -> Vec<String> {
+/// Puts of random values. The first `new_key_count` add a row, and the others rewrite 10 rows.
+fn format_puts(seed: u64, new_key_count: u64) -> Vec<String> {
     let format_put = |index: u64| {
         let hash_part = |part: u64| {
             Hash::compute(
@@ -47,7 +47,11 @@ fn format_puts(seed: u64) -> Vec<String> {
         let value: String = (0..PUT_BYTES / 32)
             .map(|part| hash_part(part).to_string())
             .collect();
-        format!(r#"{{"type":"kv.put","key":"k{index}","value":"{value}"}}"#)
+        let key = match index < new_key_count {
+            true => format!("{seed}-{index}"),
+            false => (index % 10).to_string(),
+        };
+        format!(r#"{{"type":"kv.put","key":"k{key}","value":"{value}"}}"#)
     };
     (0..REQUEST_PUT_COUNT).map(format_put).collect()
 }
@@ -61,17 +65,25 @@ struct Merge {
     backlog_bytes: u64,
 }
 
-/// Has each of the first `returning_count` camps save 3,000 puts offline, and runs until every camp has all of them.
+/// Has each of the first `returning_count` camps save `request_count` requests offline, and runs until every camp has all of them.
 fn return_camps(
     cluster: &mut Cluster,
     camp_count: usize,
     returning_count: usize,
+    (request_count, new_key_count): (usize, u64),
 ) -> Result<Merge, Violation> {
     (1..=returning_count).for_each(|camp| cluster.isolate_nodes(&[camp]));
     run_seconds(cluster, 10)?;
     let mut writes = Vec::<(NodeId, WriteId)>::new();
-    for (seed, camp) in (0..).zip((1..=returning_count).cycle().take(30 * returning_count)) {
-        writes.push((camp, save_operations(cluster, camp, &format_puts(seed))?));
+    for (seed, camp) in (0..).zip(
+        (1..=returning_count)
+            .cycle()
+            .take(request_count * returning_count),
+    ) {
+        writes.push((
+            camp,
+            save_operations(cluster, camp, &format_puts(seed, new_key_count))?,
+        ));
     }
     let entry_count = writes.len() as u64 * REQUEST_PUT_COUNT;
     let expected_length = cluster.chain().confirmed_length() + entry_count;
@@ -97,7 +109,7 @@ fn return_camps(
 fn camps_that_return_together_take_one_step_and_keep_their_receipts() -> TestResult {
     const CAMP_COUNT: usize = 10;
     let mut cluster = start_camps(CAMP_COUNT)?;
-    let merge = return_camps(&mut cluster, CAMP_COUNT, CAMP_COUNT)?;
+    let merge = return_camps(&mut cluster, CAMP_COUNT, CAMP_COUNT, (30, 0))?;
     // With entries, each backlog would cross all 10 links, in 77 s. One upload takes 8 s.
     assert!(
         merge.byte_count < 2 * merge.backlog_bytes,
@@ -116,9 +128,29 @@ fn camps_that_return_together_take_one_step_and_keep_their_receipts() -> TestRes
 }
 
 #[test]
+fn camps_download_new_rows_while_the_uploads_continue() -> TestResult {
+    const CAMP_COUNT: usize = 6;
+    let mut cluster = start_camps(CAMP_COUNT)?;
+    let merge = return_camps(&mut cluster, CAMP_COUNT, CAMP_COUNT, (40, 15))?;
+    // An upload takes 10 s, and the rows take 10 s.
+    assert!(
+        merge.duration < Duration::from_secs(20),
+        "{:?}",
+        merge.duration
+    );
+    let row_bytes = merge.backlog_bytes * 15 / REQUEST_PUT_COUNT;
+    let download_bytes = (merge.byte_count - merge.backlog_bytes) / CAMP_COUNT as u64;
+    assert!(
+        download_bytes < row_bytes * 3 / 2,
+        "{download_bytes} bytes per camp"
+    );
+    finish_scenario(&mut cluster)
+}
+
+#[test]
 fn camps_that_keep_up_with_one_returning_camp_get_its_entries() -> TestResult {
     let mut cluster = start_camps(3)?;
-    return_camps(&mut cluster, 3, 1)?;
+    return_camps(&mut cluster, 3, 1, (30, 0))?;
     assert_eq!(
         [1, 2, 3].map(|camp| count_fast_forwards(&cluster, camp)),
         [0; 3]
@@ -135,7 +167,7 @@ fn a_camp_keeps_advancing_during_a_flood_that_exceeds_its_link() -> TestResult {
     let start_length = cluster.chain().confirmed_length();
     for seed in 0..500 {
         write_times.push(cluster.now());
-        cluster.write_operations(HUB, &format_puts(seed), false)?;
+        cluster.write_operations(HUB, &format_puts(seed, 0), false)?;
         cluster.run_for(WRITE_INTERVAL)?;
         let shown_count = read_view(&cluster, CAMP)
             .confirmed_length()

@@ -91,14 +91,10 @@ impl Bases {
         self.informed_links = recipients.into_keys().collect();
     }
 
-    /// The checkpoint count of the snapshot that the member `key` will name as its base, if that is retained.
-    pub(super) fn find_base_count(&self, key: &PublicKey) -> Option<u64> {
+    /// The snapshot that the member `key` will name as its base, if that is retained.
+    pub(super) fn find_base(&self, key: &PublicKey) -> Option<&SharedSnapshot> {
         let report = self.reports.get(key)?;
-        let mut counts = self
-            .retained
-            .iter()
-            .map(|base| base.manifest.checkpoint_count);
-        counts.find(|count| *count == report.next_count)
+        (self.retained.iter()).find(|base| base.manifest.checkpoint_count == report.next_count)
     }
 
     /// Whether a report has changed since the last [`Self::select_retained`].

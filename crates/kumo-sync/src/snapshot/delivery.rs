@@ -25,6 +25,10 @@ const ROW_DIVISORS: Range<f64> = 3.0..16.0;
 /// For a peer that can get only the changed rows, a snapshot counts as at least its size divided by this, because both
 /// ends read every row.
 pub(super) const ROW_STREAM_DIVISOR: u64 = 8;
+/// A row stream takes about this share of the bytes of its rows' chunks.
+const CODED_ROW_SHARE: f64 = 0.6;
+/// An intermediate step replaces at least this many entries for each one of the backlog, which keeps the steps few.
+const MIN_INTERMEDIATE_RATIO: f64 = 0.4;
 /// With fewer entries per second, the bytes of the history are mostly certificates, and show no entry's size.
 const MIN_BULK_ENTRY_RATE: f64 = 1_000.0;
 
@@ -35,18 +39,20 @@ pub(super) enum Delivery {
     Entries,
     /// Nothing, because a later snapshot will replace those checkpoints.
     Withheld,
-    /// The available snapshot.
+    /// The available snapshot, and then checkpoints.
     Step,
+    /// The available snapshot, which is the base of a further step.
+    IntermediateStep,
 }
 
 /// What is known about one subscriber.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct SubscriberState {
+pub(super) struct SubscriberState<'a> {
     pub estimate: LinkEstimate,
     /// The checkpoint count that it reaches once the sent checkpoints have arrived.
     pub checkpoint_count: u64,
-    /// The checkpoint count of the snapshot that a row stream to it would be coded against.
-    pub base_count: Option<u64>,
+    /// The snapshot that a row stream to it would be coded against.
+    pub base: Option<&'a SharedSnapshot>,
     /// The entries after `checkpoint_count` that it stores already, confirmed or not.
     pub stored_entry_count: u64,
 }
@@ -82,7 +88,11 @@ pub(super) struct DeliveryPlanner<'a, F> {
 
 impl<F: Fn(Range<u64>) -> Option<u64>> DeliveryPlanner<'_, F> {
     /// Decides what `subscriber` gets during `lag`. Returns `None` if it keeps up by entries, which ends the lag.
-    pub fn select_delivery(&self, subscriber: &SubscriberState, lag: &mut Lag) -> Option<Delivery> {
+    pub fn select_delivery(
+        &self,
+        subscriber: &SubscriberState<'_>,
+        lag: &mut Lag,
+    ) -> Option<Delivery> {
         let (forecast, estimate) = (self.forecast, subscriber.estimate);
         let link_rate = estimate.estimate_uplink_rate()? as f64;
         let pack_entry_bytes = match forecast.entry_rate >= MIN_BULK_ENTRY_RATE {
@@ -107,15 +117,14 @@ impl<F: Fn(Range<u64>) -> Option<u64>> DeliveryPlanner<'_, F> {
         let growth_bytes = (byte_rate * missing_share - link_rate).max(0.0) * seconds;
         let forecast_lag = |lag_bytes: f64| lag_bytes * missing_share + growth_bytes;
 
-        let base_bytes = subscriber
-            .base_count
-            .and_then(|count| measure_entries(count, peer_count));
+        let base_bytes = (subscriber.base)
+            .and_then(|base| measure_entries(base.manifest.checkpoint_count, peer_count));
         let estimate_rows = |bytes| self.estimate_row_bytes(bytes, base_bytes);
         let row_bytes = estimate_rows(lag_bytes + byte_rate * seconds);
-        let round_trips = 2 * estimate.round_trip().unwrap_or_default();
+        let step_delay = CERTIFICATION_DELAY + 2 * estimate.round_trip().unwrap_or_default();
         let margin_bytes = self.margin_bytes as f64;
-        let convert_delay = |delay: Duration| margin_bytes.max(link_rate * delay.as_secs_f64());
-        if forecast_lag(lag_bytes) <= row_bytes + convert_delay(CERTIFICATION_DELAY + round_trips) {
+        let step_margin_bytes = margin_bytes.max(link_rate * step_delay.as_secs_f64());
+        if forecast_lag(lag_bytes) <= row_bytes + step_margin_bytes {
             return None;
         }
 
@@ -131,14 +140,33 @@ impl<F: Fn(Range<u64>) -> Option<u64>> DeliveryPlanner<'_, F> {
                 WAIT_LIMITS.end.as_secs_f64(),
             )
             .max(WAIT_RATIO * step_bytes.min(self.get_snapshot_bytes()) / link_rate);
-        let prefers_later_snapshot = forecast.expects_snapshot(step_length, seconds)
-            && forecast_lag(lag_bytes - skipped_bytes) > convert_delay(CERTIFICATION_DELAY)
-            && (self.now - lag.started_at).as_secs_f64() < wait_seconds;
-        Some(match prefers_later_snapshot {
-            true => Delivery::Withheld,
-            false if skipped_bytes * missing_share > step_bytes + margin_bytes => Delivery::Step,
-            false => Delivery::Entries,
+        let expects_further_step = forecast.expects_snapshot(step_length, seconds)
+            && forecast_lag(lag_bytes - skipped_bytes) > margin_bytes;
+        // The link is idle meanwhile. New rows that it carries now are not in the last step, and rewritten ones are again.
+        let (new_bytes, rewritten_bytes) =
+            self.split_step_bytes(subscriber.base, skipped_bytes + base_bytes.unwrap_or(0.0));
+        let shortens_last_step = new_bytes >= (rewritten_bytes / 2.0).max(margin_bytes / 2.0)
+            && rewritten_bytes / link_rate + step_delay.as_secs_f64() <= seconds
+            && skipped_bytes >= MIN_INTERMEDIATE_RATIO * byte_rate * seconds;
+        let is_overdue = (self.now - lag.started_at).as_secs_f64() >= wait_seconds;
+        let saves_bytes = skipped_bytes * missing_share > step_bytes + margin_bytes;
+        Some(match expects_further_step {
+            true if saves_bytes && (shortens_last_step || is_overdue) => Delivery::IntermediateStep,
+            true if !is_overdue => Delivery::Withheld,
+            _ if saves_bytes => Delivery::Step,
+            _ => Delivery::Entries,
         })
+    }
+
+    /// The bytes of the new and of the rewritten rows in a step from `base` to the snapshot, over `entry_bytes` of entries.
+    fn split_step_bytes(&self, base: Option<&SharedSnapshot>, entry_bytes: f64) -> (f64, f64) {
+        let base_bytes = base.map_or(0, |base| base.byte_count) as f64;
+        let new_bytes = (self.get_snapshot_bytes() - base_bytes).max(0.0);
+        let rewritten_bytes = base_bytes.min(entry_bytes / ROW_DIVISORS.end);
+        (
+            new_bytes * CODED_ROW_SHARE,
+            rewritten_bytes * CODED_ROW_SHARE,
+        )
     }
 
     fn get_snapshot_bytes(&self) -> f64 {

@@ -22,7 +22,7 @@ pub use bases::{BaseReport, Bases};
 pub use downloads::Downloads;
 pub use forecast::{Forecast, GrowthMeter};
 pub use message::{MemberUpdate, RowPiece, RowRange, RowRequest, SnapshotMessage, Supply};
-pub use uploads::{Inventory, PendingRowStream, ReplayLimits, Uploads};
+pub use uploads::{Inventory, PendingRowStream, ReplayLimits, StoredEntries, Uploads};
 
 use crate::{
     replication::{Message, Peers},

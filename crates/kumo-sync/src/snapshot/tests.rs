@@ -99,7 +99,7 @@ impl Supplier {
         self.uploads.advance(
             Duration::ZERO,
             &mut self.peers,
-            (&self.subscriptions, |_| 0),
+            (&self.subscriptions, |_| StoredEntries::default()),
             inventory,
             LIMITS,
             estimate_bytes,

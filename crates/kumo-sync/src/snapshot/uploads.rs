@@ -49,13 +49,24 @@ pub struct Inventory<'a> {
     pub forecast: Option<&'a Forecast>,
 }
 
-impl Inventory<'_> {
-    /// The checkpoint count of the base that a row stream to `peer` would have.
-    fn find_base_count(&self, peer: &Peer) -> Option<u64> {
-        self.bases
-            .filter(|_| peer.estimate.is_slow())?
-            .find_base_count(&peer.key)
+impl<'a> Inventory<'a> {
+    /// The base that a row stream to `peer` would have.
+    fn find_base(&self, peer: &Peer) -> Option<&'a SharedSnapshot> {
+        (self.bases.filter(|_| peer.estimate.is_slow()))?.find_base(&peer.key)
     }
+
+    fn find_base_count(&self, peer: &Peer) -> Option<u64> {
+        Some(self.find_base(peer)?.manifest.checkpoint_count)
+    }
+}
+
+/// The entries that a peer stores, and has not been sent as confirmed.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct StoredEntries {
+    /// Their number.
+    pub count: u64,
+    /// The number of those that this node has confirmed.
+    pub confirmed_count: u64,
 }
 
 /// A request for rows that waits until its snapshot is stored.
@@ -96,6 +107,10 @@ struct Upload {
     lag: Option<Lag>,
     /// Whether it gets no checkpoints, because a snapshot that is yet to come will replace them.
     is_withheld: bool,
+    /// The checkpoint count of its last intermediate step. The checkpoints after that are not sent early.
+    intermediate_count: u64,
+    /// How many of the entries that it is counted as storing were confirmed before its last step.
+    skipped_entry_count: u64,
     /// Until the peer has this checkpoint count, it gets snapshots instead of checkpoints.
     min_replayed_count: u64,
     requested: Vec<Hash>,
@@ -121,6 +136,14 @@ impl Uploads {
         })
     }
 
+    /// Whether a peer waits for a later snapshot, or will after the intermediate step that it is taking.
+    pub fn is_snapshot_awaited(&self) -> bool {
+        self.links.values().any(|upload| {
+            let lease_count = (upload.lease.as_ref()).map(|lease| lease.manifest.checkpoint_count);
+            upload.is_withheld || lease_count == Some(upload.intermediate_count)
+        })
+    }
+
     /// The links whose peers get nothing until a later snapshot is certified.
     pub fn iter_withheld_links(&self) -> impl Iterator<Item = LinkId> {
         (self.links.iter()).filter_map(|(link, upload)| upload.is_withheld.then_some(*link))
@@ -131,13 +154,17 @@ impl Uploads {
         self.links.get(&link)?.offer.as_ref()
     }
 
-    /// The snapshot that `peer` is told to download on `link`, unless it waits for a plain chunk. An empty device must have
-    /// requested some, since all devices of a new site are told until they have chosen a relay.
+    /// The snapshot that `peer` is told to download on `link`, unless it waits for a plain chunk, or takes an intermediate
+    /// step. An empty device must have requested some chunks, since all devices of a new site are told until they have chosen a relay.
     pub fn find_idle_recommendation(&self, link: LinkId, peer: &Peer) -> Option<&SharedSnapshot> {
         let upload = self.links.get(&link)?;
         let (snapshot, supply) = upload.offer.as_ref()?;
         let is_downloader = upload.has_ever_requested || peer.checkpoint_count() > 0;
-        (*supply == Supply::Recommended && upload.requested.is_empty() && is_downloader)
+        let is_last_step = snapshot.manifest.checkpoint_count != upload.intermediate_count;
+        (*supply == Supply::Recommended
+            && upload.requested.is_empty()
+            && is_downloader
+            && is_last_step)
             .then_some(snapshot)
     }
 
@@ -299,7 +326,7 @@ impl Uploads {
         &mut self,
         now: Duration,
         peers: &mut Peers,
-        (subscriptions, count_stored_entries): (&Subscriptions, impl Fn(LinkId) -> u64),
+        (subscriptions, count_stored_entries): (&Subscriptions, impl Fn(LinkId) -> StoredEntries),
         inventory: Inventory<'_>,
         limits: ReplayLimits,
         estimate_bytes: impl Fn(Range<u64>) -> Option<u64>,
@@ -365,12 +392,20 @@ impl Uploads {
                 let subscriber = SubscriberState {
                     estimate: peer.estimate,
                     checkpoint_count: peer_count,
-                    base_count: inventory.find_base_count(peer),
-                    stored_entry_count: count_stored_entries(link),
+                    base: inventory.find_base(peer),
+                    stored_entry_count: (count_stored_entries(link).count)
+                        .saturating_sub(upload.skipped_entry_count),
                 };
                 planner.select_delivery(&subscriber, upload.lag.get_or_insert(Lag::new(now)))
             });
             upload.record_delivery(link, delivery, inventory.available);
+            if matches!(delivery, Some(Delivery::Step | Delivery::IntermediateStep)) {
+                upload.skipped_entry_count = count_stored_entries(link).confirmed_count;
+            } else if (inventory.forecast)
+                .is_some_and(|forecast| peer_count >= forecast.checkpoint_count)
+            {
+                upload.skipped_entry_count = 0;
+            }
             let offer = upload.select_offer(peer, peer_count, inventory, limits, &estimate_bytes);
             let is_fast_forward = offer.is_some_and(|(_, supply)| supply != Supply::Available);
             upload.is_streaming |= !is_fast_forward && next_index.is_some();
@@ -418,18 +453,17 @@ impl Upload {
         snapshot: Option<&SharedSnapshot>,
     ) {
         let is_withheld = delivery == Some(Delivery::Withheld);
-        if std::mem::replace(&mut self.is_withheld, is_withheld) != is_withheld
-            || delivery == Some(Delivery::Step)
-        {
+        let is_step = matches!(delivery, Some(Delivery::Step | Delivery::IntermediateStep));
+        if std::mem::replace(&mut self.is_withheld, is_withheld) != is_withheld || is_step {
             let delivery = delivery.unwrap_or(Delivery::Entries);
             tracing::info!(?link, ?delivery, "changed the delivery to a subscriber");
         }
-        match (delivery, snapshot) {
-            (None, _) => self.lag = None,
-            (Some(Delivery::Step), Some(snapshot)) => {
-                self.min_replayed_count = snapshot.manifest.checkpoint_count;
+        self.lag.take_if(|_| delivery.is_none());
+        if let Some(snapshot) = snapshot.filter(|_| is_step) {
+            self.min_replayed_count = snapshot.manifest.checkpoint_count;
+            if delivery == Some(Delivery::IntermediateStep) {
+                self.intermediate_count = self.min_replayed_count;
             }
-            _ => {}
         }
     }
 

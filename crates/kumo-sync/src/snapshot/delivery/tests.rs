@@ -24,6 +24,8 @@ struct Case {
     confirmed_length: u64,
     backlog_count: u64,
     entry_rate: u64,
+    /// The bytes by which the snapshot exceeds the base.
+    new_row_bytes: u64,
 }
 
 const MERGE_START: Case = Case {
@@ -33,6 +35,7 @@ const MERGE_START: Case = Case {
     confirmed_length: 100_000,
     backlog_count: 9_300_000,
     entry_rate: 300_000,
+    new_row_bytes: 0,
 };
 const MERGE_MIDDLE: Case = Case {
     snapshot_length: 4_194_304,
@@ -69,7 +72,9 @@ impl Case {
 
     fn select_delivery_after(self, link: Link, lag_seconds: u64) -> Option<Delivery> {
         let mut snapshot = create_snapshot(self.snapshot_length);
+        let mut base = create_snapshot(0);
         Arc::make_mut(&mut snapshot).byte_count = 4_000_000;
+        Arc::make_mut(&mut base).byte_count = 4_000_000 - self.new_row_bytes;
         let planner = DeliveryPlanner {
             now: Duration::from_secs(lag_seconds),
             forecast: &Forecast {
@@ -89,7 +94,7 @@ impl Case {
         let subscriber = SubscriberState {
             estimate: create_estimate(link),
             checkpoint_count: self.subscriber_length,
-            base_count: Some(0),
+            base: Some(&base),
             stored_entry_count: self.stored_entry_count,
         };
         planner.select_delivery(&subscriber, &mut Lag::new(Duration::ZERO))
@@ -114,7 +119,7 @@ fn only_links_that_are_slower_than_the_merge_get_none_of_its_entries() {
 }
 
 #[test]
-fn a_camp_takes_only_the_snapshot_that_ends_the_merge() {
+fn a_camp_takes_only_the_last_snapshot_of_a_merge_that_rewrites_its_rows() {
     let certified = Case {
         snapshot_length: 9_371_648,
         ..MERGE_END
@@ -128,6 +133,28 @@ fn a_camp_takes_only_the_snapshot_that_ends_the_merge() {
         let actual =
             [MERGE_MIDDLE, paused, MERGE_END, certified].map(|case| case.select_delivery(link));
         assert_eq!(actual, [Withheld, Withheld, Withheld, Step].map(Some));
+    }
+}
+
+#[test]
+fn a_camp_downloads_new_rows_in_the_middle_of_a_merge_but_not_near_its_start_or_end() {
+    for (snapshot_length, expected) in [
+        (1_048_576, Withheld),
+        (4_194_304, IntermediateStep),
+        (8_388_608, Withheld),
+    ] {
+        let case = Case {
+            snapshot_length,
+            confirmed_length: snapshot_length + 200_000,
+            backlog_count: 9_200_000 - snapshot_length,
+            new_row_bytes: 3_000_000,
+            ..MERGE_START
+        };
+        assert_eq!(
+            case.select_delivery(FIELD),
+            Some(expected),
+            "snapshot_length {snapshot_length}"
+        );
     }
 }
 
@@ -173,7 +200,7 @@ fn the_entries_that_a_camp_has_uploaded_are_no_lag() {
 
 #[test]
 fn no_announced_backlog_withholds_checkpoints_for_more_than_a_minute() {
-    for (snapshot_length, expected) in [(4_194_304, Step), (0, Entries)] {
+    for (snapshot_length, expected) in [(4_194_304, IntermediateStep), (0, Entries)] {
         let case = Case {
             snapshot_length,
             backlog_count: 1 << 30,
