@@ -64,3 +64,22 @@ displaced them: 2.0 applies per entry in the fleet, and 5.3 on one machine. New 
 | Rounds that grow by 8 times the tail (the prototype's `replay`) | Built and removed. With a tail of 8,000 and a lag of 160,000 entries, the scheduler repeats 56,000. The change would leave at most 20,000, but the lighter side of a heal then published nothing until its end. |
 
 A deferred reorder also ordered the whole tail again for each checkpoint, outside the measured cost. It now orders it once, when it starts.
+
+In the full-size return on separate machines, the median hub then applied each entry 1.01 times, and the worst one 1.02 times.
+
+## Following with a backlog
+
+A tablet with thousands of unconfirmed writes followed the hubs ever more slowly. Each checkpoint of another site displaced its tail. Repeating the records took about
+0.25 µs per entry, and the scheduler then paused for 16 times that cost.
+
+A checkpoint that confirms no entry of the window and changes none of its rows now only shifts the window's positions. That still hashes each position, but executes nothing and needs no pause.
+A shorter pause was rejected, since it would spend the battery instead.
+
+Milliseconds from one write to the next, where the tablet first waits for a write of the hub. One run each, on a loaded machine:
+
+| Unconfirmed writes | 2,000 | 5,000 | 7,000 | 13,000 |
+| --- | --- | --- | --- | --- |
+| Before | 4.6 | 20 | 20 | not reached in 100 s |
+| After | 10 | 7.8 | 7.6 | 5.9 |
+
+A tail of over 32,768 entries has no records while checkpoints are expected, so it is still executed again, for at most a third of the time.
