@@ -33,8 +33,12 @@ signatures. `--entries-per-signature` avoids that. It is 1 by default, because a
 ## Wrong measures
 
 - **A camp's download** was first that of its busiest device. On `bgan` that gave 1.5 MB in 34 s, which is more than the link carries: the relay passes the data on with less compression.
-  It now counts only a device that is linked to a hub. The limit uses that figure, so two small runs had seemed to beat their limits.
+  It now counts only a device that is linked to a hub.
 - **A hub's tail** was first counted against its view, whose lag then looked like 875,000 unconfirmed entries. It is now counted against the hub's checkpoints.
+
+## The limit
+
+The limit adds the upload and the download, and the table shows its parts. The quick run of the manual beats that sum, with 8.8 s against 10.5, because its camps download during the upload.
 
 ## The overload test
 
