@@ -177,4 +177,5 @@ Each bug has a file with its cause, its fix and its test.
 - [Bugs found up to release 0.3.0](bugs/README.md)
 - [Bugs found in release 0.3.0 and on the way to 0.4.0](bugs/0.3.0/README.md)
 - [Five smaller bugs of release 0.4.0](bugs/0.4.0/small-fixes.md)
+- [Faults and mixed releases against credit, rows and site escrow](bugs/0.4.0/mixed-releases.md)
 - [Three open bugs that need new rules or formats](bugs/0.4.0/needs-new-rules.md)

@@ -3,7 +3,7 @@
 from fault_tests.harness.deployment import wait_for_automatic_writes
 from fault_tests.harness.operations import build_protection, build_stock
 from fault_tests.harness.scenario import check_condition
-from fault_tests.harness.waiting import CONNECTION_ERRORS, wait_until
+from fault_tests.harness.waiting import CONNECTION_ERRORS, PLANNING_SECONDS, wait_until
 
 
 def grant_share(hub, device):
@@ -72,3 +72,13 @@ def check_issued_total(fleet, issued_quantity, devices):
         print(f"{device.name} issued {quantity}: {receipt}")
         issued_quantity += quantity
     check_condition(issued_quantity <= 100, f"the devices issued {issued_quantity} of 100 units")
+
+
+def start_site_tablets(fleet):
+    """Returns two connected tablets that are limited to `north` and on its LAN, after they have the protection of insulin."""
+    tablets = [
+        fleet.add_device(f"tablet-{index}", ["north"], serve_arguments=["--site", "north"]) for index in range(2)
+    ]
+    fleet.hub.write_confirmed(build_protection("insulin"))
+    fleet.connect(*tablets, idle_seconds=PLANNING_SECONDS)
+    return tablets
