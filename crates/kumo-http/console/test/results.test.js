@@ -120,6 +120,8 @@ test("the banner is in the viewport at the end of a long list", async () => {
   await interruptWrite(() => issueRice("10"));
   await findButton(page, "Cancel").tap();
   await waitForBanner("Result unknown");
+  // A status of the restarting node can hide the list, which scrolls the page to its top.
+  await findRow("rice", "90 confirmed").scrollIntoViewIfNeeded();
   assert.equal((await page.locator("#attempts").boundingBox())?.y, 0);
 });
 

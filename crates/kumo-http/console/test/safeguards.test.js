@@ -128,7 +128,7 @@ test("the trace of a misspelled lot suggests the stored one", NEWEST_RULES_ONLY,
   await openTab("Lots");
   await findButton(page, "Trace or recall a lot").tap();
   await page.locator("dialog [name=item]").fill("rice");
-  await page.locator("dialog [name=lot]").fill("417");
+  await page.locator("dialog [name=lot]").fill("41");
   await page.locator("dialog [name=lot]").press("Enter");
   await page.getByText("This device knows no lot").waitFor();
   await page.locator("dialog").getByRole("button", { name: /00417/ }).tap();
