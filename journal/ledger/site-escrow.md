@@ -56,6 +56,24 @@ A refused write states a demand in its request row, the owner repeats it, the ho
 - A demand names the row's `instance`, so the issue itself ends it, with no clock and no further entry.
 - The newest demand wins. With priority by name, a device that left with an open demand would block the others.
 
+## Measurements and the model
+
+[The benchmark's figures](../../docs/performance/network.md#protected-stock) are from an overloaded machine. The earlier script of the hard case, unchanged, had its last issue
+after 5.7 s instead of 1,574, and the hub used 2.9 s of CPU for 47,995 entries.
+
+| Interval after an incremental plan | A whole row in an offline camp |
+| --- | --- |
+| 100 times its duration, up to 1 s | 1.9 to 3.7 s |
+| Up to 200 ms, but at least 20 times its duration | 0.6 to 2.7 s in one run. In two others, the request that immediately followed the loss of the uplink was refused. |
+| That factor up to 500 ms, and 4 beyond | 0.3 to 1.4 s in three runs. These start 10 s after the camp has lost its quorum. |
+
+The refusals are not traced. In one, the devices had different lengths, so their links had not settled. The other may be an interval that the load had stretched.
+
+The model now has demands, devices that state and change their site, and rounds on a LAN. It also requires that one device can get a whole shelf, and that no merge rejects an
+issue for a shortage. It reads no history, so it checks the complete wait and not its omission, and its late protections still see every site's stock.
+Of 28,000 fresh seeds, one failed (6100637): a device lost an unprotected issue in a restore, became the owner, and could spend that unit before it had flagged the row. The wait
+had skipped every owner. It now includes one that has lost data.
+
 ## What rules 7 must still do
 
 - A grant from holder to holder. Today nothing moves without the owner, and a demand takes four steps and about two entries per holder.

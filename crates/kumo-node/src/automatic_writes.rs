@@ -18,12 +18,13 @@ const MAX_IDLE_INTERVAL: Duration = Duration::from_secs(60);
 /// The interval between complete plans is this many times as long as the last one took.
 const INTERVAL_FACTOR: u32 = 200;
 const MIN_INCREMENTAL_INTERVAL: Duration = Duration::from_millis(50);
-/// A share passes through up to five plans, within which a client waits.
-const MAX_INCREMENTAL_INTERVAL: Duration = Duration::from_millis(200);
-/// The same factor for incremental plans, up to that interval.
-const INCREMENTAL_INTERVAL_FACTOR: u32 = 100;
-/// The factor that applies beyond that.
-const MIN_INTERVAL_FACTOR: u32 = 20;
+/// Each limit of the interval after an incremental plan, with the multiple of that plan's duration that applies up to it.
+/// A share passes through up to five plans while a client waits, so a slow or overloaded node gives them more of a core.
+const INCREMENTAL_INTERVAL_STEPS: [(u32, Duration); 3] = [
+    (100, Duration::from_millis(200)),
+    (20, Duration::from_millis(500)),
+    (4, MAX_IDLE_INTERVAL),
+];
 /// Clients' writes can run between the requests of a large plan.
 const MAX_REQUEST_LENGTH: usize = 1000;
 
@@ -75,6 +76,12 @@ impl PlanSource {
         )?);
         Ok(operations)
     }
+}
+
+fn compute_incremental_interval(duration: Duration) -> Duration {
+    (INCREMENTAL_INTERVAL_STEPS.iter())
+        .map(|&(factor, limit)| (duration * factor).min(limit))
+        .fold(MIN_INCREMENTAL_INTERVAL, Duration::max)
 }
 
 /// Returns once the waiting writes change. Otherwise it waits for `min_interval`, and then for up to [`MIN_INTERVAL`] until
@@ -217,9 +224,7 @@ pub(crate) async fn save_automatic_writes(
         (node.shortage_registry().is_enabled).store(has_restrictions, Ordering::Relaxed);
         incremental_interval = has_restrictions.then(|| match is_complete {
             true => MIN_INCREMENTAL_INTERVAL,
-            false => (duration * INCREMENTAL_INTERVAL_FACTOR)
-                .clamp(MIN_INCREMENTAL_INTERVAL, MAX_INCREMENTAL_INTERVAL)
-                .max(duration * MIN_INTERVAL_FACTOR),
+            false => compute_incremental_interval(duration),
         });
         let result = match plan {
             // The operations may acknowledge a restriction.

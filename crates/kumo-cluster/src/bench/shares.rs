@@ -22,7 +22,7 @@ const CAMP_COUNT: usize = 2;
 const ROW_QUANTITY: u64 = 800;
 const MEMBERS_PER_REQUEST: usize = 200;
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
-/// The time in which the running nodes acknowledge the protection.
+/// The time in which the running nodes acknowledge the protection, or a camp without an uplink connects its devices.
 const SETTLE_DURATION: Duration = Duration::from_secs(10);
 
 /// The options of `kumo bench shares`.
@@ -211,6 +211,13 @@ impl SharesArgs {
             .await?;
         if !self.hub_owner {
             cluster.get_emulator().set_partition(&[last_camp.to_vec()]);
+            for &node in last_camp {
+                (cluster
+                    .get_client(node)
+                    .wait_for_status(|status| !status.quorum))
+                .await?;
+            }
+            sleep(SETTLE_DURATION).await;
         }
         let (site, mut whole_row_seconds) = (&sites[sites.len() - 1], Vec::new());
         let mut receipts = Vec::new();

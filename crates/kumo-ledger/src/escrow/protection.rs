@@ -52,10 +52,15 @@ pub(crate) fn find_obstacle(
     rows: &dyn Rows,
     membership: &Membership,
     writer: &Writer,
+    role_start: u64,
     [site, item]: [&[u8]; 2],
 ) -> Result<Option<Obstacle>, ViewError> {
     let policies = Policies::load(rows, membership)?;
-    Planner::new(rows, membership, &policies, writer).find_obstacle(site, item)
+    let planner = Planner {
+        role_start,
+        ..Planner::new(rows, membership, &policies, writer)
+    };
+    planner.find_obstacle(site, item)
 }
 
 /// Whether `row` has a count that a movement with `observed_counts` had not seen. For an outdated movement, the rules
@@ -100,7 +105,11 @@ impl<'a> Planner<'a> {
                 continue;
             }
             let is_former = self.find_first_role_start(member, protection).is_none();
-            if !is_former && member.name == self.policies.get_owner(site) {
+            // An owner has the protection, but its acknowledgement follows the recount requests for its lost writes.
+            let is_awaited_owner = member.name == self.writer
+                && self.is_awaited()
+                && self.has_later_loss(member, protection);
+            if !is_former && member.name == self.policies.get_owner(site) && !is_awaited_owner {
                 continue;
             } else if !self.may_have_early_stock(site, item, protection)? {
                 break;
@@ -377,25 +386,36 @@ impl<'a> Planner<'a> {
         Ok(self.conflicted_rows.get_or_init(|| keys))
     }
 
+    /// Whether a protection can wait for this node. None waits for a hub that owns every site.
+    fn is_awaited(&self) -> bool {
+        let policies = self.policies;
+        !(policies.default_owner == self.writer
+            && policies.owners.values().all(|owner| owner == self.writer)
+            && self.has_role(self.writer, Role::Confirmer))
+    }
+
+    /// Whether this node, of `member`, has lost data since `protection` was written.
+    fn has_later_loss(&self, member: &Member, protection: &ProtectionRow) -> bool {
+        (self.find_first_role_start(member, protection))
+            .is_some_and(|start| self.role_start > start.max(protection.checkpoint_count))
+    }
+
     pub(super) fn plan_acknowledgements(&self) -> Result<Vec<Vec<u8>>, ViewError> {
         let (mut operations, policies) = (Vec::new(), self.policies);
         let Some(member) = self.membership.find_member(self.writer) else {
             return Ok(operations);
         };
         let is_default_owner = policies.default_owner == self.writer;
-        // Nobody waits for a hub that owns every site.
-        let is_awaited = !(is_default_owner
-            && policies.owners.values().all(|owner| owner == self.writer)
-            && member.roles.contains(Role::Confirmer));
+        let is_awaited = self.is_awaited();
         for (item, protection) in &policies.protections {
             if protection.site_mask != 0
-                && let Some(role_start) = self.find_first_role_start(member, protection)
+                && self.find_first_role_start(member, protection).is_some()
                 && let has_acknowledged = self.has_acknowledged(member, item, protection)?
                 && (is_awaited && !has_acknowledged
                     || is_default_owner && self.lacks_confirmed_count(item, protection)?)
             {
                 if !has_acknowledged
-                    && self.role_start > role_start.max(protection.checkpoint_count)
+                    && self.has_later_loss(member, protection)
                     && !self.plan_loss_recounts(member, item, &mut operations)?
                 {
                     continue;

@@ -312,7 +312,13 @@ impl Preparer<'_> {
             return Ok(true);
         }
         let (writer, names) = (self.executor.context.writer, [stock.site, stock.item]);
-        let problem = match find_obstacle(self.view.latest, self.view.membership, writer, names)? {
+        let problem = match find_obstacle(
+            self.view.latest,
+            self.view.membership,
+            writer,
+            self.view.writer_role_start,
+            names,
+        )? {
             None => return Ok(true),
             Some(Obstacle::UnawareDevice(device)) => format!(
                 "`{device}` may issue it until it has received that; let that device reach a hub"

@@ -486,3 +486,21 @@ fn protection_waits_for_a_device_that_knows_a_collected_row() {
     let message = view.assert_refused("ana", build_issue(1), "not_owner");
     assert!(message.contains("`bo`"), "{message}");
 }
+
+#[test]
+fn device_that_loses_data_and_then_becomes_the_owner_spends_only_after_a_count() {
+    let mut view = build_camp();
+    view.write("admin", build_protection(true));
+    view.run_planners(&["admin", "ana"]);
+    view.start_periods(1);
+    view.write(
+        "admin",
+        json!({"type": "site.set", "site": "north", "escrow_owner": "bo"}),
+    );
+    view.run_planners(&["admin"]);
+    view.writer_role_start = 1;
+    view.assert_refused("bo", build_issue(1), "not_owner");
+    view.run_planners(&["bo"]);
+    view.write("bo", build_count(40));
+    view.write("bo", build_issue(40));
+}
