@@ -54,9 +54,10 @@ impl PostingIndex<'_> {
             runs.iter(),
             &Section::Postings.full_range(),
             &mut |key, chunk| {
+                postings.select_item(&mut writer, key)?;
                 for posting in iter_chunk(chunk) {
                     let (header, body) = posting?;
-                    postings.push_posting(&mut writer, key, header, body)?;
+                    postings.append_posting(&mut writer, header, body)?;
                 }
                 Ok(true)
             },
@@ -151,10 +152,27 @@ impl PostingWriter {
         header: super::Header,
         body: &[u8],
     ) -> Result<(), ViewError> {
+        self.select_item(writer, key)?;
+        self.append_posting(writer, header, body)
+    }
+
+    /// Makes `key` that of the next postings. It must not be less than the previous one.
+    pub fn select_item(&mut self, writer: &mut RunWriter<'_>, key: &[u8]) -> Result<(), ViewError> {
         if key != self.key {
             self.finish_item(writer)?;
             key.clone_into(&mut self.key);
-        } else if self.chunk.bytes.len() >= MAX_CHUNK_BYTES {
+        }
+        Ok(())
+    }
+
+    #[inline]
+    pub fn append_posting(
+        &mut self,
+        writer: &mut RunWriter<'_>,
+        header: super::Header,
+        body: &[u8],
+    ) -> Result<(), ViewError> {
+        if self.chunk.bytes.len() >= MAX_CHUNK_BYTES {
             self.write_chunk(writer)?;
         }
         self.chunk.push_posting(header, body);

@@ -106,7 +106,7 @@ impl PostingFlags {
 }
 
 /// A movement, count or reconcile of one row. For a decision, it describes the target's operation.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, Serialize)]
 pub struct Posting<'a> {
     /// The change of the shelf. For a count or a reconcile, it is that of the balance.
     pub nominal_delta: i64,
@@ -160,20 +160,42 @@ impl DecisionDetails<'_> {
 }
 
 impl<'a> Posting<'a> {
-    #[inline]
+    /// Reads the postcard encoding, faster than the derived code.
+    #[inline(always)]
     pub fn decode(body: &'a [u8]) -> Result<Self, DecodeError> {
-        postcard::from_bytes(body).map_err(|_| DecodeError::Invalid("posting"))
+        let mut fields = FieldReader(body);
+        Ok(Self {
+            nominal_delta: fields.read_signed()?,
+            missed_checkpoint_count: fields.read_unsigned()?,
+            observed_counts: fields.read_unsigned()?,
+            lot: fields.read_text()?,
+            type_tag: fields.read_byte()?,
+            flags: PostingFlags(fields.read_byte()?),
+            outcome: OutcomeCode(fields.read_byte()?),
+            operation_index: (fields.read_unsigned()?.try_into()).map_err(|_| INVALID_POSTING)?,
+            count_correction: fields.read_signed()?,
+            loss: fields.read_signed()?,
+            time_offset: fields.read_signed()?,
+            variance_time_offset: fields.read_signed()?,
+            counted: fields.read_option(FieldReader::read_unsigned)?,
+            decision: fields.read_option(FieldReader::read_decision)?,
+            reason: fields.read_option(FieldReader::read_text)?,
+            operator: fields.read_option(FieldReader::read_text)?,
+            note: fields.read_option(FieldReader::read_text)?,
+            other_site: fields.read_option(FieldReader::read_text)?,
+            shipment: fields.read_option(FieldReader::read_text)?,
+        })
     }
 
     /// Returns the `lot` of the encoded posting `body`, which is much faster than decoding all of it.
     #[inline]
-    pub(crate) fn decode_lot(mut body: &[u8]) -> Result<&[u8], DecodeError> {
+    pub(crate) fn decode_lot(body: &[u8]) -> Result<&[u8], DecodeError> {
+        let mut fields = FieldReader(body);
         // `nominal_delta`, `missed_checkpoint_count` and `observed_counts` precede it.
         for _ in 0..3 {
-            read_varint(&mut body)?;
+            fields.read_unsigned()?;
         }
-        let length = read_varint(&mut body)?;
-        read_bytes(&mut body, length)
+        fields.read_text()
     }
 
     /// Returns the element of `counts` that gets the [variance](Self::variance): the first count that included what
@@ -232,6 +254,59 @@ impl<'a> Posting<'a> {
         match self.type_tag {
             tag::STOCK_RECONCILE => self.nominal_delta,
             _ => self.count_correction,
+        }
+    }
+}
+
+const INVALID_POSTING: DecodeError = DecodeError::Invalid("posting");
+
+/// The rest of an encoded [`Posting`].
+struct FieldReader<'a>(&'a [u8]);
+
+impl<'a> FieldReader<'a> {
+    #[inline(always)]
+    fn read_byte(&mut self) -> Result<u8, DecodeError> {
+        self.0.split_off_first().copied().ok_or(INVALID_POSTING)
+    }
+
+    #[inline(always)]
+    fn read_unsigned(&mut self) -> Result<u64, DecodeError> {
+        match *self.0 {
+            [byte @ ..0x80, ref rest @ ..] => {
+                self.0 = rest;
+                Ok(byte.into())
+            }
+            _ => read_varint(&mut self.0),
+        }
+    }
+
+    #[inline(always)]
+    fn read_signed(&mut self) -> Result<i64, DecodeError> {
+        self.read_unsigned().map(decode_zigzag)
+    }
+
+    #[inline(always)]
+    fn read_text(&mut self) -> Result<&'a [u8], DecodeError> {
+        let length = self.read_unsigned()?;
+        read_bytes(&mut self.0, length)
+    }
+
+    #[cold]
+    fn read_decision(&mut self) -> Result<DecisionDetails<'a>, DecodeError> {
+        let details;
+        (details, self.0) = postcard::take_from_bytes(self.0).map_err(|_| INVALID_POSTING)?;
+        Ok(details)
+    }
+
+    #[inline(always)]
+    fn read_option<T>(
+        &mut self,
+        read: impl FnOnce(&mut Self) -> Result<T, DecodeError>,
+    ) -> Result<Option<T>, DecodeError> {
+        match self.read_byte()? {
+            0 => Ok(None),
+            1 => read(self).map(Some),
+            _ => Err(INVALID_POSTING),
         }
     }
 }
@@ -303,6 +378,7 @@ pub struct Totals {
 
 impl Totals {
     /// Returns the parts of `posting`, each with its time in milliseconds since 1970.
+    #[inline]
     pub(super) fn split_posting(
         header: &Header,
         posting: &Posting<'_>,
@@ -376,5 +452,52 @@ impl ItemSummary {
     pub fn add_part(&mut self, time_ms: i64, totals: &Totals) {
         self.times_ms = time_ms.min(*self.times_ms.start())..=time_ms.max(*self.times_ms.end());
         self.totals.add_totals(totals);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn decoding_inverts_the_derived_encoding_and_rejects_each_prefix() {
+        let full_posting = Posting {
+            nominal_delta: i64::MIN,
+            missed_checkpoint_count: u64::MAX,
+            observed_counts: 300,
+            lot: b"lot",
+            type_tag: 200,
+            flags: PostingFlags::LOST_ATTEMPT,
+            outcome: OutcomeCode(129),
+            operation_index: u32::MAX,
+            count_correction: -1,
+            loss: 2,
+            time_offset: -300,
+            variance_time_offset: i64::MAX,
+            counted: Some(128),
+            decision: Some(DecisionDetails {
+                type_tag: tag::ENTRY_AMEND,
+                target_id: EntryId {
+                    log: LogId([7; 16]),
+                    index: 1000,
+                },
+                is_negation: true,
+                conflict_writer: Some("tablet"),
+            }),
+            reason: Some(b"reason"),
+            operator: Some(b""),
+            note: Some(&[0xe9; 200]),
+            other_site: Some(b"site"),
+            shipment: Some(b"shipment"),
+        };
+        for posting in [Posting::default(), full_posting] {
+            let body = codec::encode(&posting);
+            assert_eq!(
+                format!("{:?}", Posting::decode(&body).unwrap()),
+                format!("{posting:?}")
+            );
+            assert_eq!(Posting::decode_lot(&body).unwrap(), posting.lot);
+            assert!((0..body.len()).all(|length| Posting::decode(&body[..length]).is_err()));
+        }
     }
 }

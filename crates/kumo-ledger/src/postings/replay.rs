@@ -70,7 +70,7 @@ impl<'a> Replay<'a> {
             header: Header::default(),
             rules_version: 0,
             target_timestamp: None,
-            postings: Vec::new(),
+            postings: Vec::with_capacity(batch.slots.len()),
             bodies: Vec::new(),
             losses: HashMap::default(),
             key_buffer: Vec::new(),
@@ -352,6 +352,7 @@ impl<'a> Replay<'a> {
         let get_index = |offset: usize| order[offset.min(order.len() - 1)] as u32 as usize;
         let (mut posting_writer, mut key) =
             (PostingWriter::default(), vec![Section::Postings as u8]);
+        let mut last_rank = None;
         for (offset, element) in order.iter().enumerate() {
             prefetch_index(&self.postings, get_index(offset + 2 * PREFETCH_DISTANCE));
             prefetch_index(
@@ -359,9 +360,13 @@ impl<'a> Replay<'a> {
                 self.postings[get_index(offset + PREFETCH_DISTANCE)].2.start,
             );
             let (_, header, range) = &self.postings[get_index(offset)];
-            key.truncate(1);
-            key.extend_from_slice(item_keys[(element >> u32::BITS) as usize]);
-            posting_writer.push_posting(writer, &key, *header, &self.bodies[range.clone()])?;
+            let rank = (element >> u32::BITS) as usize;
+            if last_rank.replace(rank) != Some(rank) {
+                key.truncate(1);
+                key.extend_from_slice(item_keys[rank]);
+                posting_writer.select_item(writer, &key)?;
+            }
+            posting_writer.append_posting(writer, *header, &self.bodies[range.clone()])?;
         }
         posting_writer.finish_item(writer)?;
         self.rows.write_changes(writer)?;

@@ -133,7 +133,7 @@ impl RowPlanner<'_> {
     ) -> Result<Vec<RowPlan>, ViewError> {
         let (mut plans, rules_start) = (Vec::new(), self.history.writer.periods.rules_start());
         for &rows in items {
-            for (row, row_history) in rows
+            for (row, mut row_history) in rows
                 .iter()
                 .zip(reader.read_item(rows, self.divides_deltas())?)
             {
@@ -149,8 +149,9 @@ impl RowPlanner<'_> {
                         .find_start()
                         .is_none_or(|start| start >= rules_start)
                 {
-                    self.plan_row(row, row_history, reader.create_timeline(), &mut plan)?;
+                    self.plan_row(row, &mut row_history, reader.create_timeline(), &mut plan)?;
                 }
+                reader.recycle_buffers(row_history);
                 plans.push(plan);
             }
         }
@@ -161,15 +162,16 @@ impl RowPlanner<'_> {
         &self,
         DueRow { key, row, .. }: &DueRow,
         RowHistory {
-            mut records,
-            mut variance_records,
-        }: RowHistory,
+            records,
+            variance_records,
+        }: &mut RowHistory,
         mut timeline: Timeline<'_>,
         plan: &mut RowPlan,
     ) -> Result<(), ViewError> {
         let history = self.history;
-        let changes = take_changes(history, row, &mut records)?;
-        let mut estimate = match timeline.estimate_balance(&records.counts, &changes) {
+        select_changes(history, row, records)?;
+        let changes = &records.postings;
+        let mut estimate = match timeline.estimate_balance(&records.counts, changes) {
             Some(estimate) => estimate,
             None if row.was_counted() => return Ok(()),
             // The rules may have forgotten the earlier decision.
@@ -195,7 +197,7 @@ impl RowPlanner<'_> {
                 || records.has_undated_inflow
                 || records.has_duplicate);
         let inferred_balance = (has_complete_history && !estimate.is_certain)
-            .then(|| timeline.infer_balance(&records.counts, &changes))
+            .then(|| timeline.infer_balance(&records.counts, changes))
             .flatten();
         if let Some(balance) = inferred_balance {
             estimate = Estimate {
@@ -207,19 +209,16 @@ impl RowPlanner<'_> {
         let unverified_clocks = std::mem::take(&mut timeline.unverified_clocks);
         let mut earlier_parts = Vec::new();
         if self.divides_deltas() {
-            let variance_changes = (variance_records.as_mut())
-                .map(|records| take_changes(history, row, records))
-                .transpose()?;
+            if let Some(records) = variance_records {
+                select_changes(history, row, records)?;
+            }
             let RowRecords {
-                counts, variances, ..
-            } = variance_records.as_ref().unwrap_or(&records);
-            earlier_parts = divide_delta(
-                &mut timeline,
                 counts,
-                variance_changes.as_ref().unwrap_or(&changes),
+                postings,
                 variances,
-                row.balance,
-            );
+                ..
+            } = variance_records.as_ref().unwrap_or(records);
+            earlier_parts = divide_delta(&mut timeline, counts, postings, variances, row.balance);
         }
         let is_order_certain = estimate.is_certain;
         let is_confirmed = is_order_certain && estimate.balance == row.balance.into();
@@ -238,7 +237,7 @@ impl RowPlanner<'_> {
                 - i128::from(row.balance)
                 - earlier_parts.iter().map(|&(_, part)| part).sum::<i128>();
             estimate.is_certain &=
-                !timeline.may_have_late_record(&records.counts, &changes, variance);
+                !timeline.may_have_late_record(&records.counts, changes, variance);
         }
         plan.unverified_clocks = unverified_clocks;
         // Hubs with different clock samples would replace each other's estimates forever. The writer of a count that is
@@ -400,12 +399,12 @@ fn encode_line(
     Ok(line)
 }
 
-/// Takes the postings of `records` that the balance needs if they follow the last count.
-fn take_changes(
+/// Keeps the postings of `records` that the balance needs if they follow the last count.
+fn select_changes(
     history: &ConfirmedHistory<'_>,
     row: &StockRow,
     records: &mut RowRecords,
-) -> Result<Vec<Change>, ViewError> {
+) -> Result<(), ViewError> {
     let (mut changes, mut omitted_indexes) = (std::mem::take(&mut records.postings), Vec::new());
     for (index, change) in changes.iter_mut().enumerate() {
         let id = change.origin.id;
@@ -422,7 +421,8 @@ fn take_changes(
         let mut is_kept = (0..).map(|index| omitted_indexes.binary_search(&index).is_err());
         changes.retain(|_| is_kept.next() == Some(true));
     }
-    Ok(changes)
+    records.postings = changes;
+    Ok(())
 }
 
 /// Whether the balance must include `change` if it followed the last count.

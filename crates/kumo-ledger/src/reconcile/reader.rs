@@ -16,6 +16,8 @@ use crate::rows::{WriterPeriod, decode_key};
 /// Only one thread at a time has more postings than this in memory, which take about 20 MB.
 const MAX_PARALLEL_POSTING_COUNT: usize = 1 << 17;
 
+const MAX_SPARE_BUFFER_COUNT: usize = 8;
+
 #[derive(Clone, Copy, PartialEq)]
 enum Pass {
     /// Reads what the balance needs. It drops the postings of a row that exceeds the limit.
@@ -85,6 +87,42 @@ impl RowPass {
     }
 }
 
+/// The lots of the rows of one item, each after its first bytes as an integer, which is faster to compare.
+struct LotIndex(Vec<(u64, String)>);
+
+impl LotIndex {
+    fn new(rows: &[DueRow]) -> Result<Self, ViewError> {
+        let lots = rows.iter().map(|row| {
+            let [_, _, lot] = decode_key(&row.key)?;
+            Ok((Self::read_prefix(lot.as_bytes()), lot))
+        });
+        lots.collect::<Result<_, _>>().map(Self)
+    }
+
+    #[inline]
+    fn read_prefix(lot: &[u8]) -> u64 {
+        let bytes = lot.iter().zip((0..u64::BITS).step_by(8).rev());
+        bytes.fold(0, |prefix, (&byte, shift)| {
+            prefix | u64::from(byte) << shift
+        })
+    }
+
+    /// Returns the index of the row of `lot`.
+    #[inline]
+    fn find_lot(&self, lot: &[u8]) -> Option<usize> {
+        let prefix = Self::read_prefix(lot);
+        let result = self.0.binary_search_by(|(other_prefix, other)| {
+            (other_prefix.cmp(&prefix)).then_with(|| {
+                match other.len().max(lot.len()) <= size_of::<u64>() {
+                    true => other.len().cmp(&lot.len()),
+                    false => other.as_bytes().cmp(lot),
+                }
+            })
+        });
+        result.ok()
+    }
+}
+
 /// What the threads of one plan share.
 pub(super) struct SharedInputs<'a> {
     pub runs: RunSet<'a>,
@@ -106,6 +144,8 @@ pub(super) struct HistoryReader<'a> {
     /// The postings that the passes over the current item have kept.
     posting_count: usize,
     large_item_guard: Option<MutexGuard<'a, ()>>,
+    /// Empty buffers for postings. A new large one costs a page fault for every 28 postings.
+    spare_buffers: Vec<Vec<Change>>,
 }
 
 impl<'a> HistoryReader<'a> {
@@ -118,11 +158,26 @@ impl<'a> HistoryReader<'a> {
             gaps: HashMap::default(),
             posting_count: 0,
             large_item_guard: None,
+            spare_buffers: Vec::new(),
         }
     }
 
     pub fn create_timeline(&self) -> Timeline<'_> {
         self.sources.create_timeline()
+    }
+
+    /// Keeps the buffers of `row` for later rows, up to [`MAX_PARALLEL_POSTING_COUNT`] postings in total.
+    pub fn recycle_buffers(&mut self, row: RowHistory) {
+        for RowRecords { mut postings, .. } in row.variance_records.into_iter().chain([row.records])
+        {
+            let capacity: usize = self.spare_buffers.iter().map(Vec::capacity).sum();
+            if self.spare_buffers.len() < MAX_SPARE_BUFFER_COUNT
+                && capacity + postings.capacity() <= MAX_PARALLEL_POSTING_COUNT
+            {
+                postings.clear();
+                self.spare_buffers.push(postings);
+            }
+        }
     }
 
     /// Reads `rows`, which are the lots of one item by ascending key. The previous result must have been dropped.
@@ -132,8 +187,9 @@ impl<'a> HistoryReader<'a> {
         needs_variances: bool,
     ) -> Result<Vec<RowHistory>, ViewError> {
         (self.posting_count, self.large_item_guard) = (0, None);
+        let lots = LotIndex::new(rows)?;
         let mut balances = Vec::from_iter(rows.iter().map(|_| RowPass::default()));
-        self.run_pass(Pass::Balance, rows, &mut balances)?;
+        self.run_pass(Pass::Balance, (rows, &lots), &mut balances)?;
         let mut sums = Vec::from_iter(balances.iter_mut().map(
             |row| match row.has_dropped_postings {
                 true => RowPass {
@@ -144,7 +200,7 @@ impl<'a> HistoryReader<'a> {
                 false => RowPass::new(None),
             },
         ));
-        self.run_pass(Pass::Sums, rows, &mut sums)?;
+        self.run_pass(Pass::Sums, (rows, &lots), &mut sums)?;
         let mut variances = Vec::from_iter((balances.iter().zip(rows)).map(|(row, due_row)| {
             RowPass::new(
                 row.records
@@ -155,7 +211,7 @@ impl<'a> HistoryReader<'a> {
                     .filter(|_| needs_variances),
             )
         }));
-        self.run_pass(Pass::Variances, rows, &mut variances)?;
+        self.run_pass(Pass::Variances, (rows, &lots), &mut variances)?;
         let passes = balances.into_iter().zip(sums).zip(variances);
         Ok(Vec::from_iter(passes.map(
             |((balance, sum), RowPass { records, .. })| {
@@ -176,7 +232,7 @@ impl<'a> HistoryReader<'a> {
     fn run_pass(
         &mut self,
         pass: Pass,
-        rows: &[DueRow],
+        (rows, lots): (&[DueRow], &LotIndex),
         states: &mut [RowPass],
     ) -> Result<(), ViewError> {
         let mut open_count = states
@@ -186,16 +242,13 @@ impl<'a> HistoryReader<'a> {
         if open_count == 0 {
             return Ok(());
         }
-        let lots = rows
-            .iter()
-            .map(|row| decode_key(&row.key).map(|[_, _, lot]| lot));
-        let lots = lots.collect::<Result<Vec<_>, _>>()?;
+        for state in (states.iter_mut()).filter(|state| state.records.progress == Progress::Open) {
+            state.records.postings = self.spare_buffers.pop().unwrap_or_default();
+        }
         let (history, max_posting_count) = (self.history, self.inputs.max_posting_count);
         self.item_reader
             .visit_bodies_backwards(get_item_key(&rows[0].key), |header, body| {
-                let Ok(index) =
-                    lots.binary_search_by_key(&Posting::decode_lot(body)?, String::as_bytes)
-                else {
+                let Some(index) = lots.find_lot(Posting::decode_lot(body)?) else {
                     return Ok(true);
                 };
                 let state = &mut states[index];
