@@ -117,6 +117,7 @@ directory and give it a line here. `scripts/check_links.py` checks that.
 - [Holds and the spellings of a lot](ledger/lot-spellings.md)
 - [Names, and counting an import once](ledger/names-and-imports.md)
 - [Reconciliation](ledger/reconciliation.md): ordering counts and concurrent movements by time
+- [Reconciling with the merge](ledger/reconciling-with-the-merge.md): when the leader plans, and what a plan costs
 - [Verified clocks](ledger/verified-clocks.md): which clocks the reconciler may trust
 - [Stock cards and one writer's history](ledger/audit.md): the first design
 - [Stock cards and reports from postings](ledger/stock-cards.md)

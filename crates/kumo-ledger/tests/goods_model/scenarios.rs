@@ -100,6 +100,15 @@ fn a_concurrent_movement_keeps_the_flag_within_ten_minutes_and_the_clock_error()
 }
 
 #[test]
+fn a_row_that_stays_flagged_is_not_replayed_after_its_own_reconcile() {
+    let mut scenario = Scenario::new();
+    scenario.write_after(60, FIRST, build_issue(), None);
+    scenario.write_after(1, SECOND, build_count(70), None);
+    assert_eq!(scenario.reconcile_row(&[FIRST, SECOND]), (70, true));
+    assert_eq!(scenario.fleet.plan_count, 1);
+}
+
+#[test]
 fn a_movement_that_saw_the_count_needs_the_margin_on_any_tablet() {
     for (node, minutes, expected_flag) in [
         (SECOND, 1, true),

@@ -121,15 +121,15 @@ impl Fleet {
             pending_entry_count: 0,
             threads: None,
         };
-        let operations = match reconciler
+        let due_at = reconciler
             .observe_history(&history, Duration::ZERO)
-            .unwrap()
-        {
-            Some(due_at) => reconciler
+            .unwrap();
+        let operations = due_at.map_or(Vec::new(), |due_at| {
+            reconciler
                 .plan_operations(&history, &clocks, due_at)
-                .unwrap(),
-            None => Vec::new(),
-        };
+                .unwrap()
+        });
+        self.plan_count += usize::from(due_at.is_some());
         self.nodes[hub].reconciler = reconciler;
         for operation in &operations {
             let write = Write {

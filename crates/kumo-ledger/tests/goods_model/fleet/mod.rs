@@ -115,6 +115,8 @@ pub struct Fleet {
     pub trace: Option<Vec<String>>,
     /// The entries of history that were read.
     pub read_entry_count: Cell<usize>,
+    /// The plans that reconcilers have started.
+    pub plan_count: usize,
     /// The directory in which reconcilers look for the posting index.
     pub data_directory: Rc<tempfile::TempDir>,
     logs: Vec<Log>,
@@ -158,6 +160,7 @@ impl Fleet {
             trace: None,
             data_directory: Rc::new(tempfile::tempdir().unwrap()),
             read_entry_count: Cell::default(),
+            plan_count: 0,
             logs: Vec::new(),
             checkpoints: vec![Rc::new(genesis)],
         };
