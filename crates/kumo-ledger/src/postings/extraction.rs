@@ -328,7 +328,10 @@ impl Replay<'_> {
             if times.len() >= MAX_RECENT_COUNTS
                 && (lacks_named_count || times.iter().all(|&other| other >= time))
             {
-                times.extend(self.list_count_times(key, posting.lot)?);
+                match lacks_named_count && self.has_count_at(key, posting.lot, time)? {
+                    true => times.push(time),
+                    false => times.extend(self.list_count_times(key, posting.lot)?),
+                }
             }
             let count_time = posting.find_count(time, &times, |&time| time).copied();
             posting.check_count_is_known(

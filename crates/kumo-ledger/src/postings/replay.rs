@@ -6,7 +6,7 @@ use std::cell::{Cell, OnceCell};
 use std::collections::hash_map::Entry;
 use std::ops::Range;
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use kumo_clock::ClockEvidence;
 use kumo_log::{EntryId, PublicKey, codec};
 use kumo_view::{
@@ -18,7 +18,9 @@ use super::batch::{Batch, encode_log_key};
 use super::merge::PostingWriter;
 use super::replay_rows::{PREFETCH_DISTANCE, ReplayRows};
 use super::run::{Run, RunWriter, convert_io_error};
-use super::{Header, Posting, PostingFlags, PostingIndex, Section, Source, get_item_key};
+use super::{
+    Header, ItemReader, Posting, PostingFlags, PostingIndex, Section, Source, get_item_key,
+};
 use crate::operation::{Action, Operation, is_known_duplicate, visit_operations};
 use crate::rows::{StockRow, Table, decode_key};
 use crate::{Executor, Ledger, StockEffect, tag};
@@ -50,6 +52,10 @@ pub(super) struct Replay<'a> {
     count_times: Vec<(u32, i64)>,
     /// By row, the result of [`Self::list_count_times`], and how many of `count_times` that has considered.
     listed_count_times: HashMap<u32, (Vec<i64>, usize)>,
+    /// The elements of `count_times`, and the earlier counts that [`Self::has_count_at`] has read.
+    known_counts: HashSet<(u32, i64)>,
+    /// The lines of a reconcile have ascending keys, so one reader decompresses each block once.
+    item_reader: ItemReader<'a>,
 }
 
 /// An entry after its execution.
@@ -79,6 +85,8 @@ impl<'a> Replay<'a> {
             timestamps_ms: OnceCell::new(),
             count_times: Vec::new(),
             listed_count_times: HashMap::default(),
+            known_counts: HashSet::default(),
+            item_reader: index.create_item_reader(),
         }
     }
 
@@ -313,6 +321,37 @@ impl<'a> Replay<'a> {
     pub fn record_count_time(&mut self, stock_key: &[u8], time: i64) {
         let row = self.rows.find_index(stock_key);
         self.count_times.push((row, time));
+        self.known_counts.insert((row, time));
+    }
+
+    /// Whether [`Self::list_count_times`] has `time`. It reads only the postings after that count.
+    pub fn has_count_at(
+        &mut self,
+        stock_key: &[u8],
+        lot: &[u8],
+        time: i64,
+    ) -> Result<bool, ViewError> {
+        let row = self.rows.find_index(stock_key);
+        if self.known_counts.contains(&(row, time)) {
+            return Ok(true);
+        }
+        if let Some((times, _)) = self.listed_count_times.get(&row) {
+            return Ok(times.contains(&time));
+        }
+        let mut is_found = false;
+        self.item_reader
+            .visit_bodies_backwards(get_item_key(stock_key), |header, body| {
+                if Posting::decode_lot(body)? == lot
+                    && let posting = Posting::decode(body)?
+                    && posting.is_amendable_count()
+                {
+                    let count_time = header.timestamp.saturating_add(posting.time_offset);
+                    self.known_counts.insert((row, count_time));
+                    is_found = count_time == time;
+                }
+                Ok(!is_found)
+            })?;
+        Ok(is_found)
     }
 
     /// Returns the time of each count of `stock_key` that has a posting, in this batch or before it.
@@ -321,8 +360,7 @@ impl<'a> Replay<'a> {
         let (times, count) = match self.listed_count_times.entry(row) {
             Entry::Occupied(entry) => entry.into_mut(),
             Entry::Vacant(entry) => {
-                let mut items = self.index.create_item_reader();
-                let mut lots = items.read_count_times(get_item_key(stock_key))?;
+                let mut lots = self.item_reader.read_count_times(get_item_key(stock_key))?;
                 entry.insert((lots.remove(lot).unwrap_or_default(), 0))
             }
         };

@@ -28,6 +28,9 @@ pub struct ReconcileArguments {
     /// The threads of the plan.
     #[arg(long, default_value_t = 4)]
     threads: usize,
+    /// Reads all history. After a run without this, that times the indexing of the reconciles.
+    #[arg(long)]
+    whole: bool,
 }
 
 struct Hub<'a> {
@@ -72,7 +75,7 @@ pub fn run_reconcile(arguments: &ReconcileArguments) -> Result<()> {
     let (reader, history) = (storage.history(), History::default());
     for index in 0..reader.checkpoint_count() {
         let record = reader.read_record(index)?;
-        if has_large_reconcile(&record.pack)? {
+        if !arguments.whole && has_large_reconcile(&record.pack)? {
             break;
         }
         (history.0.write().unwrap()).push((record.checkpoint, record.pack.to_vec()));
