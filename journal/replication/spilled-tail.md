@@ -43,5 +43,6 @@ Pages of 6 KiB with a cache of 6 MiB decoded 25 times a checkpoint's entries, si
 - After a restart, blocks have no pages. The first reader of a loose tail decodes each block up to twice, and that may be the core thread.
 - On a disk with under 256 MiB free, reads cost what they did before.
 - A healed split gains nothing measurable, since its anchored blocks were already read in sequence. `kumo bench heal --sides 1,1,1 --devices-per-side 1 --operations 3000000 --items 200`
-  took 32 s with 0.4.0 and 34 s with pages and the other overload changes, in one run each, side by side on four loaded cores. Its devices peaked at 186 to 236 MB, against 228 to 292.
+  took 32 and 54 s with 0.4.0, and 34 and 46 s with pages and the other overload changes, side by side on four loaded cores.
+  With 9.6 million entries on field links and starved cores, no device took a snapshot, although the hubs had one. The cause is not traced.
   There, a hub's core thread still decodes blocks, and encodes parts of them for its peers.
