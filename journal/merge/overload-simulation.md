@@ -38,6 +38,20 @@ The old admission window was a constant, so the second run divided it by 128 in 
 
 So every checker fails on the old logic. `scenarios/overload.rs` also plants a defect for the invariants 1, 2, 6, 7 and 8.
 
+## The new logic
+
+Seeds 12 to 47 ran on 8f6b0e2b, with admission by credit, pages for spilled blocks, and rows for lagging camps. Every run merged, and kept P1 to P5. Nine kept all invariants.
+
+| Invariant | Seeds that fail, of 36 | Worst | Cause |
+| --- | --- | --- | --- |
+| 1, 2, 4 and 6 | 0 | | |
+| 3. Bounded steps | 19 | 2 blocks | A device's core thread decodes blocks of its spilled backlog. No hub's did, and no checked step took 50 ms. |
+| 5. Control first | 20 | 1,398 ms | Each connection sizes its window from its own peak rate, and all of them share one queue. One budget per hub would bound that. The model overstates the camps' part, since real uplinks use paced QUIC. |
+| 7. A snapshot preempts | 9 | 6.7 s | Not traced |
+| 8. Recovery | 4 | 9% late in seed 16; a standstill of 5.5 s in seed 33 | In seed 33 the hubs were idle, and the rest of the entries had not arrived. Not traced further. |
+
+The ordinary modes had no failure in 4,180 seeds, on three commits after admission by credit.
+
 ## What failed
 
 - All camps first chose hub 0, because the simulator completed the dials in flight in the order of the nodes. One hub then took the whole intake, and the capacity that is computed from it excused the slow merge. The dials now complete in a random order.
