@@ -49,3 +49,6 @@ What failed:
   0.8 MB of entries that the next step replaced. The overlap gained 0.6 s of 43 until that was fixed.
 - A camp counted as able to follow by entries if it would lag by up to 2 s of its link. With 3 s of the backlog left, it took a snapshot that was replaced
   0.2 s later, and needed 22.9 s in the case above. It now waits unless that lag is within the 512 KiB margin.
+
+At full size the rows were 11 MB, or 35 s of a downlink. A step is therefore also taken early once its new rows need twice the fixed delay of a step, and awaited
+snapshots are four times as frequent as other major ones. Both values are computed from that run, and their gains were not measured.

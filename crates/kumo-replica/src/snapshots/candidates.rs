@@ -27,7 +27,7 @@ const MIN_VIEW_INTERVAL_COUNT: u64 = 4;
 /// The major interval, in view intervals. Builds then take about 0.05 µs per entry under sustained load.
 const MAJOR_VIEW_INTERVAL_COUNT: u64 = 4;
 /// While subscribers advance by steps, major candidates are this many times as frequent.
-const AWAITED_MAJOR_RATIO: u64 = 2;
+const AWAITED_MAJOR_RATIO: u64 = 4;
 /// While a snapshot is urgent, each multiple of this checkpoint count is major too.
 const URGENT_MAJOR_CHECKPOINT_COUNT: u64 = 64;
 

@@ -29,6 +29,8 @@ pub(super) const ROW_STREAM_DIVISOR: u64 = 8;
 const CODED_ROW_SHARE: f64 = 0.6;
 /// An intermediate step replaces at least this many entries for each one of the backlog, which keeps the steps few.
 const MIN_INTERMEDIATE_RATIO: f64 = 0.4;
+/// An earlier one is taken if its new rows need this many times the fixed delay of a step. The link is then the bottleneck.
+const MIN_TRANSFER_RATIO: f64 = 2.0;
 /// With fewer entries per second, the bytes of the history are mostly certificates, and show no entry's size.
 const MIN_BULK_ENTRY_RATE: f64 = 1_000.0;
 
@@ -147,7 +149,8 @@ impl<F: Fn(Range<u64>) -> Option<u64>> DeliveryPlanner<'_, F> {
             self.split_step_bytes(subscriber.base, skipped_bytes + base_bytes.unwrap_or(0.0));
         let shortens_last_step = new_bytes >= (rewritten_bytes / 2.0).max(margin_bytes / 2.0)
             && rewritten_bytes / link_rate + step_delay.as_secs_f64() <= seconds
-            && skipped_bytes >= MIN_INTERMEDIATE_RATIO * byte_rate * seconds;
+            && (skipped_bytes >= MIN_INTERMEDIATE_RATIO * byte_rate * seconds
+                || new_bytes / link_rate >= MIN_TRANSFER_RATIO * step_delay.as_secs_f64());
         let is_overdue = (self.now - lag.started_at).as_secs_f64() >= wait_seconds;
         let saves_bytes = skipped_bytes * missing_share > step_bytes + margin_bytes;
         Some(match expects_further_step {

@@ -197,6 +197,36 @@ fn a_requested_chunk_is_sent_once_it_is_stored_or_refused_if_it_never_will_be() 
 }
 
 #[test]
+fn a_row_request_gets_no_plain_chunk_while_its_snapshot_is_being_built() {
+    let (mut supplier, snapshot) = (Supplier::default(), create_snapshot(500));
+    supplier.set_device_count(0);
+    let Supplier { peers, uploads, .. } = &mut supplier;
+    let hashes = Vec::from_iter(snapshot.manifest.iter_chunks().copied());
+    uploads.handle_request(Duration::ZERO, DEVICE, hashes.clone());
+    let stream = PendingRowStream {
+        request: RowRequest {
+            stream_id: 1,
+            checkpoint_count: 500,
+            base_count: 0,
+            hashes: hashes.clone(),
+            partial_chunk: None,
+        },
+        snapshot,
+        base: None,
+    };
+    uploads.defer_row_stream(DEVICE, stream);
+    let stored = BTreeSet::from([hashes[0]]);
+    assert!(uploads.has_unstored_request(&stored));
+    assert!(uploads.take_row_streams(|_| false).is_empty());
+    assert_eq!(uploads.poll_chunk(peers, &stored), None);
+    assert_eq!(uploads.take_row_streams(|_| true).len(), 1);
+    assert_eq!(
+        uploads.poll_chunk(peers, &stored),
+        Some((DEVICE, hashes[0]))
+    );
+}
+
+#[test]
 fn a_recommendation_is_followed_only_if_no_peer_replays() {
     let (mut peers, mut downloads, snapshot) =
         (Peers::default(), Downloads::default(), create_snapshot(500));

@@ -137,17 +137,18 @@ fn a_camp_takes_only_the_last_snapshot_of_a_merge_that_rewrites_its_rows() {
 }
 
 #[test]
-fn a_camp_downloads_new_rows_in_the_middle_of_a_merge_but_not_near_its_start_or_end() {
-    for (snapshot_length, expected) in [
-        (1_048_576, Withheld),
-        (4_194_304, IntermediateStep),
-        (8_388_608, Withheld),
+fn a_camp_downloads_new_rows_during_a_merge_unless_they_are_few_or_it_is_about_to_end() {
+    for (snapshot_length, new_row_bytes, expected) in [
+        (1_048_576, 1_000_000, Withheld),
+        (1_048_576, 3_000_000, IntermediateStep),
+        (4_194_304, 2_000_000, IntermediateStep),
+        (8_388_608, 3_000_000, Withheld),
     ] {
         let case = Case {
             snapshot_length,
             confirmed_length: snapshot_length + 200_000,
             backlog_count: 9_200_000 - snapshot_length,
-            new_row_bytes: 3_000_000,
+            new_row_bytes,
             ..MERGE_START
         };
         assert_eq!(
