@@ -52,3 +52,18 @@ What failed:
 
 At full size the rows were 11 MB, or 35 s of a downlink. A step is therefore also taken early once its new rows need twice the fixed delay of a step, and awaited
 snapshots are four times as frequent as other major ones. Both values are computed from that run, and their gains were not measured.
+
+## One truck
+
+`kumo bench merge --confirmers 3 --devices 13 --truck-devices 4 --backlog 60000 --missed-operations 0 --links field`, one verified run each, on four cores beside other work:
+
+| | Merged, s | Write to confirmed, p50 / p99, s |
+| --- | --- | --- |
+| 0.4.0 | 26.0 | 0.86 / 1.76 |
+| Without pacing, and with credit | 25.6 | 0.91 / 2.20 |
+
+The slowest fresh writes may be later, since a whole upload batch now precedes them on the downlink. One run on shared cores does not establish that.
+
+## Left
+
+A hub sees only a camp's link. A camp whose link keeps up and whose processors do not still gets entries.
