@@ -355,6 +355,10 @@ fn reenter_lost_write(fleet: &mut PrunedFleet) {
     wait_for_problem(&fleet.devices[0], "acknowledge-loss");
     fleet.devices[0].write(build_receive("north", "rice", 1));
     fleet.reconnect_devices();
+    // Until then, the status truly reports that the device has yet to catch up.
+    wait_until("the device has a quorum", || {
+        get_status(&fleet.devices[0])["quorum"] == true
+    });
     fleet.devices[0].run_json(&["storage", "acknowledge-loss"]);
     assert_eq!(get_status(&fleet.devices[0])["problems"], json!([]));
 }
