@@ -44,7 +44,7 @@ fn import_bundle(node: &TestNode, name: &str) {
 
 /// Asserts that `actual` has every field of `expected`. A later release may add fields.
 #[track_caller]
-fn assert_contains(actual: &Value, expected: &Value, route: &str) {
+pub fn assert_contains(actual: &Value, expected: &Value, route: &str) {
     match (actual, expected) {
         (Value::Object(_), Value::Object(fields)) => {
             (fields.iter()).for_each(|(name, value)| assert_contains(&actual[name], value, route));

@@ -9,7 +9,7 @@ use reqwest::Method;
 use serde_json::{Value, json};
 
 use crate::formats::{copy_fixture, get_fixture_path};
-use crate::formats_3::{assert_responses, list_outcomes};
+use crate::formats_3::{assert_contains, assert_responses, list_outcomes};
 use crate::lost_disks::get_status;
 use crate::support::{Response, TestNode, build_issue, copy_directory, send_request, wait_until};
 
@@ -69,12 +69,31 @@ fn list_offline_requests() -> &'static [Value] {
     EXPECTED["retries"].as_array().unwrap()
 }
 
-fn assert_tablet(tablet: &TestNode) {
-    assert_responses(tablet, &EXPECTED["tablet"], "latest");
+/// Starts the tablet without the `removed_directories`, and asserts that it has its former view and keys.
+fn start_intact_tablet(removed_directories: &[&str]) -> TestNode {
+    // A device with a site soon announces that in an entry, which changes its digest. Only its card needs the site.
+    let mut responses = EXPECTED["tablet"].clone();
+    let card_route = "stock-card?site=north&item=soap&limit=10000";
+    let card = responses.as_object_mut().unwrap().remove(card_route);
+    let mut tablet_without_site = copy_node("tablet", removed_directories);
+    tablet_without_site.start(&[]);
+    let tablet = start_fixture("tablet", removed_directories);
+    assert_responses(&tablet_without_site, &responses, "latest");
+
+    wait_until("the view has its former entries", || {
+        tablet.get("/v1/digest").body["length"].as_u64() >= responses["digest?"]["length"].as_u64()
+    });
+    let body = tablet.get(&format!("/v1/{card_route}")).expect_ok();
+    assert_contains(
+        body.get("items").unwrap_or(&body),
+        &card.unwrap(),
+        card_route,
+    );
     for request in list_offline_requests() {
-        let receipt = repeat_request(tablet, request).expect_ok();
+        let receipt = repeat_request(&tablet, request).expect_ok();
         assert_eq!(receipt["id"], request[2]);
     }
+    tablet
 }
 
 fn wait_until_applied(hub: &TestNode, requests: &[Value]) {
@@ -181,8 +200,7 @@ fn a_hub_restores_its_log_archives_from_their_mirrors() {
 
 #[test]
 fn a_pruned_device_opens_with_its_backlog_its_keys_and_its_site_index() {
-    let mut tablet = start_fixture("tablet", &[]);
-    assert_tablet(&tablet);
+    let mut tablet = start_intact_tablet(&[]);
     // The fixture's build kept the outcomes of fewer entries than a release does.
     for problem in get_status(&tablet)["problems"].as_array().unwrap() {
         let is_expected = problem.as_str().unwrap().contains("skipped by a snapshot");
@@ -197,9 +215,7 @@ fn a_pruned_device_opens_with_its_backlog_its_keys_and_its_site_index() {
 
 #[test]
 fn a_device_restores_its_backlog_and_its_keys_from_the_mirror() {
-    let tablet = start_fixture("tablet", &["wal"]);
-    tablet.wait_until_ready();
-    assert_tablet(&tablet);
+    start_intact_tablet(&["wal"]).wait_until_ready();
 }
 
 #[test]
