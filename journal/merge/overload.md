@@ -54,3 +54,6 @@ Counting each hub's messages by type showed two more loads on the votes' path.
 On one machine that other builds also used, a hub's threads waited four times as long for a core as they ran. That cannot show whether 15 hubs with 4 cores each keep
 their quorum under 150 real uplinks, or what then limits the merge. It takes the full size: 15 machines for the hubs, 150 for the camps, and one for the benchmark.
 A camp needs a machine of its own, because only a whole machine's link can be shaped.
+
+The first run there showed the core thread as the limit, and idle downlinks. Both have changed since, and so has the reconciler. The second question is what limits the
+merge now, and what a pause of the majority and the loss of the leader with six other hubs add at the peak. It needs the same machines, for two runs.
