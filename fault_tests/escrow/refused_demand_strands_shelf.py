@@ -1,7 +1,7 @@
 """A refused issue leaves a site's devices their shares.
 
 A laptop tries to issue the whole shelf while the camp is offline, and loses its link before the refusal. Its demand stays
-open, so the camp later passes every unit to the absent laptop. With --control, the laptop delivers the withdrawal of its demand.
+open, and must not make the camp pass units to the absent laptop. With --control, the laptop delivers the withdrawal of its demand.
 """
 
 from concurrent.futures import ThreadPoolExecutor

@@ -1,7 +1,7 @@
 """A write whose retry gets a 409 is not saved.
 
-Its first attempt waits for the share of a paused tablet, on a connection that stays open. Another write's timeout makes
-the node refuse the retry at once. The tablet then resumes, and the first attempt is saved. With --control, there is no other write.
+Its first attempt waits for the share of a paused tablet, on a connection that stays open. After another write's timeout,
+the retry must still wait for that attempt, which is saved once the tablet resumes. With --control, there is no other write.
 """
 
 import signal

@@ -53,7 +53,7 @@ The first protection of a database can be divided before any device has stated i
 A refused write states a demand in its request row, the owner repeats it, the holders return what is missing, and the owner reserves that for the writer.
 
 - Without the owner's repetition, holders in a camp whose owner is unreachable would return shares that nobody can grant again. An owner on 0.4.0 never repeats, so it starts no loop.
-- A demand names the row's `instance`, so the issue itself ends it, with no clock and no further entry.
+- A demand names the row's `instance`, so the issue itself ends it, with no further entry.
 - The newest demand wins. With priority by name, a device that left with an open demand would block the others.
 
 ## Measurements and the model
@@ -74,9 +74,26 @@ issue for a shortage. It reads no history, so it checks the complete wait and no
 Of 28,000 fresh seeds, one failed (6100637): a device lost an unprotected issue in a restore, became the owner, and could spend that unit before it had flagged the row. The wait
 had skipped every owner. It now includes one that has lost data.
 
+## Regressions of the first version
+
+A model that tested this design against release 0.4.0 found these.
+
+**A refused retry was saved later.** The failure cache refused a retry while its first attempt still waited for shares. Attempts under one key now take a lock in turn.
+
+**A demand never ended.** A laptop that left before it could withdraw its demand was later granted all 90 units.
+
+| Option | Assessment |
+| --- | --- |
+| The writer states an expiry time | It must be as short as the wait of 5 s, and offline clocks differ by more. |
+| The owner's repetition expires | An old demand still gets one repetition, which is enough to strand the shelf. |
+| **The writer copies the deadline of the repetition** | Chosen. Only the owner compares it closely, with its own clock. It costs one more step, and three if unreserved stock would have been enough. |
+
+The owner also grants all or nothing, since a part stayed with a writer that left during its wait. A holder ignores a deadline that is a minute old,
+in case the owner has left too. So a holder whose clock is over a minute ahead keeps its share, as under 0.4.0. No protocol can tell whether the last grant arrives.
+
 ## What rules 7 must still do
 
-- A grant from holder to holder. Today nothing moves without the owner, and a demand takes four steps and about two entries per holder.
+- A grant from holder to holder. Today nothing moves without the owner, and a demand takes five steps and about two entries per holder.
 - Let any device of a site spend a delivery, or pass the escrow without a hub. A transfer must be confirmed first, so a camp whose owner is off cannot divide one.
 - Typed automatic operations, which replace the notes and the keywords in the request row. One entry should divide a row.
 - Record in a stock row that an inflow's writer lacked the protection, and keep a trace of collected rows. That ends the history scan and both remaining cases above.

@@ -62,7 +62,7 @@ fn run_planner<T>(
     let policies = Policies::load(input.rows, input.membership)?;
     plan(&Planner {
         role_start: input.writer_role_start,
-        day: u64::try_from(input.now_ms / 1000).unwrap_or(0) / SECONDS_PER_DAY,
+        now_ms: u64::try_from(input.now_ms).unwrap_or(0),
         ..Planner::new(input.rows, input.membership, &policies, input.writer)
     })
 }
@@ -217,7 +217,7 @@ struct Planner<'a> {
     has_obstacle: Cell<bool>,
     /// The grants to `writer` before this checkpoint count are obsolete.
     role_start: u64,
-    day: u64,
+    now_ms: u64,
     has_rules_6: bool,
 }
 
@@ -240,7 +240,7 @@ impl<'a> Planner<'a> {
             early_rows: RefCell::default(),
             has_obstacle: Cell::new(false),
             role_start: 0,
-            day: 0,
+            now_ms: 0,
             has_rules_6: writer.rules_version >= crate::RULES_VERSION_6,
         }
     }
@@ -471,11 +471,9 @@ impl<'a> Planner<'a> {
         let mut refills = match self.find_demand(stock, row) {
             Some((member, _)) if member == self.writer => Vec::new(),
             Some((member, demand)) => {
-                vec![(
-                    member,
-                    self.compute_lack(member, demand)?
-                        .min(row.unreserved_quantity()),
-                )]
+                // A part would not let the write pass, and would be lost to the site if its writer then left.
+                let lack = self.compute_lack(member, demand)?;
+                Vec::from_iter((lack <= row.unreserved_quantity()).then_some((member, lack)))
             }
             None => {
                 let quantities = self.divide_row(stock, row, holders)?.list_refills();
@@ -531,7 +529,8 @@ impl<'a> Planner<'a> {
         let lot = self.read_lot(stock)?;
         Ok(!row.needs_recount()
             && lot.hold_count == 0
-            && (lot.expires_on).is_none_or(|expires_on| expires_on >= self.day))
+            && (lot.expires_on)
+                .is_none_or(|expires_on| expires_on >= self.now_ms / 1000 / SECONDS_PER_DAY))
     }
 
     fn read_share_value(

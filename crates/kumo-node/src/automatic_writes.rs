@@ -19,12 +19,14 @@ const MAX_IDLE_INTERVAL: Duration = Duration::from_secs(60);
 const INTERVAL_FACTOR: u32 = 200;
 const MIN_INCREMENTAL_INTERVAL: Duration = Duration::from_millis(50);
 /// Each limit of the interval after an incremental plan, with the multiple of that plan's duration that applies up to it.
-/// A share passes through up to five plans while a client waits, so a slow or overloaded node gives them more of a core.
+/// A share passes through up to six plans while a client waits, so a slow or overloaded node gives them more of a core.
 const INCREMENTAL_INTERVAL_STEPS: [(u32, Duration); 3] = [
     (100, Duration::from_millis(200)),
     (20, Duration::from_millis(500)),
     (4, MAX_IDLE_INTERVAL),
 ];
+/// Incremental plans of an unchanged view continue for this time after a saved plan, which may have set a deadline.
+const FOLLOW_UP_DURATION: Duration = Duration::from_secs(8);
 /// Clients' writes can run between the requests of a large plan.
 const MAX_REQUEST_LENGTH: usize = 1000;
 
@@ -118,6 +120,7 @@ pub(crate) async fn save_automatic_writes(
     // Of the incremental plans, which only a view with restrictions has.
     let (mut incremental_interval, mut incremental_state) = (None, None);
     let mut cache = PlanCache::new();
+    let mut last_save_time = Instant::now();
     let mut reversal_task = None;
     // The checkpoint count from which the view has every restriction that a hub had confirmed.
     let (mut catch_up_count, mut was_suspended) = (None, false);
@@ -175,8 +178,9 @@ pub(crate) async fn save_automatic_writes(
                 || last_run.is_none_or(|(last_state, time)| {
                     last_state != state || time.elapsed() >= MAX_IDLE_INTERVAL
                 }));
-        let is_changed =
-            incremental_state != Some(state) || waiting_writes.has_changed().unwrap_or(false);
+        let is_changed = incremental_state != Some(state)
+            || waiting_writes.has_changed().unwrap_or(false)
+            || last_save_time.elapsed() < FOLLOW_UP_DURATION;
         if !(is_complete || is_changed && incremental_interval.is_some()) {
             continue;
         }
@@ -264,6 +268,7 @@ pub(crate) async fn save_automatic_writes(
                 // A saved plan may have been truncated, or be one step of several.
                 if has_restrictions && result.as_ref().is_ok_and(|&saved_count| saved_count > 0) {
                     incremental_interval = Some(MIN_INCREMENTAL_INTERVAL);
+                    last_save_time = Instant::now();
                 }
                 result.map(drop)
             }

@@ -52,6 +52,7 @@ mod hub_queries;
 mod identity;
 mod inspection;
 mod invitation;
+mod key_locks;
 mod link_status;
 mod lost_decisions;
 mod marker;

@@ -13,6 +13,7 @@ use kumo_transport::{EnrolmentRequest, Transport};
 use kumo_view::{Application, ViewKind, ViewReader};
 use tokio::sync::{mpsc, oneshot};
 
+use crate::key_locks::KeyLocks;
 use crate::runtime::{LocalWork, RunState, Runtime, Shared, start_runtime};
 use crate::searches::SearchPermits;
 use crate::shortages::ShortageRegistry;
@@ -107,6 +108,7 @@ struct Inner {
     /// Whether [`Node::accept_data_loss`] has succeeded since the last plan of automatic writes.
     has_accepted_loss: AtomicBool,
     shortage_registry: ShortageRegistry,
+    key_locks: KeyLocks,
 }
 
 impl Node {
@@ -161,6 +163,7 @@ impl Node {
             restriction_problem: parking_lot::Mutex::default(),
             has_accepted_loss: AtomicBool::default(),
             shortage_registry: ShortageRegistry::default(),
+            key_locks: KeyLocks::default(),
             runtime,
             run_id: u64::from_le_bytes(crate::generate_random_bytes()),
             data_path: directory.data_path(),
@@ -228,11 +231,16 @@ impl Node {
     /// also exist if the future is dropped.
     ///
     /// If the precheck refuses them for a [shortage](kumo_view::Shortage), it first waits up to 5 s for other members.
+    /// A retry waits until the earlier calls with its idempotency key have ended.
     pub async fn write_operations(
         &self,
         operations: Vec<Vec<u8>>,
         options: WriteOptions,
     ) -> Result<SavedEntries, NodeError> {
+        let _guard = match options.idempotency {
+            Some(Idempotency { key, .. }) => Some(self.inner.key_locks.lock_key(key).await),
+            None => None,
+        };
         self.wait_for_clock_comparison().await;
         self.save_despite_shortages(operations, options).await
     }

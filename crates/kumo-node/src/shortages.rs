@@ -17,7 +17,7 @@ use crate::{Node, NodeError, SavedEntries, WriteOptions};
 
 /// Allows two round trips to a supplier behind a satellite link.
 const WAIT_TIMEOUT: Duration = Duration::from_secs(5);
-/// After a timeout, a write that needs more than was available then is refused at once for this time.
+/// After a timeout, a write that needs at least as much is refused at once for this time.
 const FAILURE_LIFETIME: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// A larger request is not copied for a second attempt.
@@ -41,7 +41,7 @@ impl ShortageRegistry {
         let mut failures = self.failures.lock();
         failures.retain(|(_, expiry)| Instant::now() < *expiry);
         failures.iter().any(|(failure, _)| {
-            failure.key == shortage.key && failure.available_quantity < shortage.required_quantity
+            failure.key == shortage.key && failure.required_quantity <= shortage.required_quantity
         })
     }
 }

@@ -1,11 +1,13 @@
 //! Moves shares to a member whose write needs more than its own.
 //!
 //! 1. That member states a **demand** for the row.
-//! 2. The owner reserves what is unreserved for it. If that is too little, the owner repeats the demand.
-//! 3. Each holder that sees the repetition returns what is missing, and the owner reserves that too.
+//! 2. The owner **repeats** it with a deadline.
+//! 3. The member copies that deadline into its demand, which proves that its write still waits.
+//! 4. Each holder returns what is missing. Once that is enough, the owner reserves it for the member.
 //!
-//! So only a holder reduces its share, and none does while the owner is out of reach. Any movement of the row ends its
-//! demands, and so does their withdrawal. The row is then divided equally again.
+//! So only a holder reduces its share, and none does while the owner or the member is out of reach. The owner's own demand
+//! has a deadline from the start. A demand ends with its deadline, its withdrawal or any movement of the row. The row is
+//! then divided equally again. A deadline decides only where shares go, never who may spend them.
 
 use std::collections::BTreeMap;
 
@@ -18,6 +20,10 @@ use crate::rows::{StockKey, StockRow, Table, decode_key};
 
 /// Keeps a request within the limit of a list's length.
 const MAX_DEMAND_COUNT: usize = 200;
+/// The owner serves a demand for this long, which is as long as a write waits.
+const DEMAND_LIFETIME_MS: u64 = 5000;
+/// A holder ignores a deadline that is this old by its own clock, since the owner may have left before it could end it.
+const MAX_CLOCK_SKEW_MS: u64 = 60_000;
 
 #[derive(Clone, Hash, PartialEq)]
 pub(super) struct Demand {
@@ -30,6 +36,8 @@ pub(super) struct Demand {
     pub instance: u64,
     /// The share that its writer needs, or 0 in the owner's repetition.
     pub quantity: u64,
+    /// By the owner's clock. It is 0 in a demand before its repetition, and in a repetition that has expired.
+    pub deadline_ms: u64,
 }
 
 impl Demand {
@@ -57,17 +65,58 @@ impl<'a> Planner<'a> {
             .map(|(member, demand)| (member.as_str(), demand))
     }
 
+    /// Returns the newest valid demand of `row` for which `is_selected` holds, with its writer.
+    fn find_newest_demand(
+        &self,
+        stock: StockKey<'_>,
+        row: &StockRow,
+        is_selected: impl Fn(&str, &Demand) -> bool,
+    ) -> Option<(&'a str, &'a Demand)> {
+        (self.iter_row_demands(stock, row))
+            .filter(|(member, demand)| {
+                demand.quantity > 0
+                    && row.deficit() == 0
+                    && self.can_draw(member, stock.site)
+                    && is_selected(member, demand)
+            })
+            .max_by_key(|&(member, demand)| (demand.sequence_number, member))
+    }
+
     /// Returns the demand of `row` that is served, with its writer.
     pub(super) fn find_demand(
         &self,
         stock: StockKey<'_>,
         row: &StockRow,
     ) -> Option<(&'a str, &'a Demand)> {
+        let is_owner = self.policies.get_owner(stock.site) == self.writer;
+        self.find_newest_demand(stock, row, |member, demand| {
+            let deadline_ms = demand.deadline_ms;
+            deadline_ms > 0
+                && self.find_deadline_ms(demand, row) == Some(deadline_ms)
+                && match is_owner {
+                    true => self.is_before_deadline(deadline_ms),
+                    false => {
+                        member == self.writer
+                            || self.now_ms <= deadline_ms.saturating_add(MAX_CLOCK_SKEW_MS)
+                    }
+                }
+        })
+    }
+
+    /// Returns the deadline that the owner has stated for `demand`.
+    fn find_deadline_ms(&self, demand: &Demand, row: &StockRow) -> Option<u64> {
+        let stock = demand.get_stock();
+        let owner = self.policies.get_owner(stock.site);
         (self.iter_row_demands(stock, row))
-            .filter(|(member, demand)| {
-                demand.quantity > 0 && row.deficit() == 0 && self.can_draw(member, stock.site)
+            .find(|&(writer, other)| {
+                writer == owner && other.sequence_number == demand.sequence_number
             })
-            .max_by_key(|&(member, demand)| (demand.sequence_number, member))
+            .map(|(_, other)| other.deadline_ms)
+    }
+
+    /// Whether `deadline_ms`, which this node has stated, is in the future. A backward step of its clock ends it too.
+    fn is_before_deadline(&self, deadline_ms: u64) -> bool {
+        (self.now_ms..=self.now_ms + 2 * DEMAND_LIFETIME_MS).contains(&deadline_ms)
     }
 
     /// Returns what `member` lacks of `demand`.
@@ -82,12 +131,7 @@ impl<'a> Planner<'a> {
         (member, demand): (&str, &Demand),
         row: &StockRow,
     ) -> Result<u64, ViewError> {
-        let stock = demand.get_stock();
-        let owner = self.policies.get_owner(stock.site);
-        let is_owner_reachable = self.iter_row_demands(stock, row).any(|(writer, other)| {
-            writer == owner && other.sequence_number == demand.sequence_number
-        });
-        Ok(match is_owner_reachable && member != self.writer {
+        Ok(match member != self.writer {
             true => (self.compute_lack(member, demand)?).saturating_sub(row.unreserved_quantity()),
             false => 0,
         })
@@ -118,19 +162,31 @@ impl<'a> Planner<'a> {
             let stock = build_stock_key(&names);
             let row = self.read_stock(stock)?;
             let quantity = quantity.min(row.quantity());
+            let is_owner = self.policies.get_owner(stock.site) == self.writer;
             let stored_demand = (self.iter_row_demands(stock, &row))
-                .find(|&(member, demand)| member == self.writer && demand.quantity == quantity);
+                .find(|&(member, demand)| member == self.writer && demand.quantity == quantity)
+                .map(|(_, demand)| (demand.sequence_number, self.find_deadline_ms(demand, &row)));
             let numbers =
                 (self.iter_row_demands(stock, &row)).map(|(_, demand)| demand.sequence_number);
-            let sequence_number = match stored_demand {
-                Some((_, demand)) => demand.sequence_number,
-                None => numbers.max().unwrap_or(0).saturating_add(1),
+            // A write that outlasts the deadline of its demand states a new one.
+            let (sequence_number, deadline_ms) = match stored_demand {
+                Some((number, None)) => (number, 0),
+                Some((number, Some(deadline_ms @ 1..)))
+                    if !is_owner || self.is_before_deadline(deadline_ms) =>
+                {
+                    (number, deadline_ms)
+                }
+                _ => (
+                    numbers.max().unwrap_or(0).saturating_add(1),
+                    u64::from(is_owner) * (self.now_ms + DEMAND_LIFETIME_MS),
+                ),
             };
             demands.push(Demand {
                 names: names.clone(),
                 sequence_number,
                 instance: row.compute_instance(),
                 quantity,
+                deadline_ms,
             });
         }
         let owned_demands = (self.policies.demands.iter())
@@ -138,19 +194,21 @@ impl<'a> Planner<'a> {
             .flat_map(|(_, demands)| demands);
         for (member, demand) in owned_demands.filter(|(member, _)| member != self.writer) {
             let (stock, row) = (demand.get_stock(), self.read_stock(demand.get_stock())?);
-            let repetition = Demand {
-                quantity: 0,
-                ..demand.clone()
-            };
-            // A repetition stays while its demand is open, which saves an entry.
-            if self.find_demand(stock, &row) == Some((member, demand))
-                && (self.compute_lack(member, demand)? > row.unreserved_quantity()
-                    || (self.iter_row_demands(stock, &row))
-                        .any(|other| other == (self.writer, &repetition)))
+            if self.find_newest_demand(stock, &row, |_, _| true) == Some((member, demand))
                 && self.is_divisible(stock, &row)?
                 && self.has_confirmed_escrow(stock.site)?
             {
-                demands.push(repetition);
+                // An expired repetition stays while its demand is open, so that the demand is not repeated again.
+                let deadline_ms = match self.find_deadline_ms(demand, &row) {
+                    Some(deadline_ms) if self.is_before_deadline(deadline_ms) => deadline_ms,
+                    Some(_) => 0,
+                    None => self.now_ms + DEMAND_LIFETIME_MS,
+                };
+                demands.push(Demand {
+                    quantity: 0,
+                    deadline_ms,
+                    ..demand.clone()
+                });
             }
         }
         demands.truncate(MAX_DEMAND_COUNT);
@@ -185,7 +243,6 @@ impl<'a> Planner<'a> {
             shortages.push(Shortage {
                 key: Table::Stock.encode_key(&stock.names()),
                 required_quantity,
-                available_quantity,
                 supplier: owner.into(),
                 is_supplier_local: owner == self.writer
                     || (self.policies.find_own_site(owner))

@@ -46,13 +46,14 @@ impl Request {
                 SITE_KEYWORD => request.own_site = names.next().map(<[u8]>::to_vec),
                 OWNER_KEYWORD => request.is_current_owner = true,
                 _ => match parse_demand_header(name) {
-                    Some([sequence_number, instance, quantity, name_count]) => {
+                    Some([sequence_number, instance, quantity, deadline_ms, name_count]) => {
                         let mut names = names.by_ref().take(name_count.min(3) as usize);
                         request.demands.push(Demand {
                             names: [(); 3].map(|()| names.next().unwrap_or_default().to_vec()),
                             sequence_number,
                             instance,
                             quantity,
+                            deadline_ms,
                         });
                     }
                     None => request.sites.push(name.to_vec()),
@@ -72,10 +73,11 @@ impl Request {
             // A site name cannot be empty, as a lot can.
             let row_names = demand.names.iter().filter(|name| !name.is_empty());
             let header = format!(
-                "{DEMAND_KEYWORD}{} {} {} {}",
+                "{DEMAND_KEYWORD}{} {} {} {} {}",
                 demand.sequence_number,
                 demand.instance,
                 demand.quantity,
+                demand.deadline_ms,
                 row_names.clone().count()
             );
             names.push(header.into_bytes().into());
@@ -98,7 +100,7 @@ impl Request {
     }
 }
 
-fn parse_demand_header(name: &[u8]) -> Option<[u64; 4]> {
+fn parse_demand_header(name: &[u8]) -> Option<[u64; 5]> {
     let text = str::from_utf8(name.strip_prefix(DEMAND_KEYWORD.as_bytes())?).ok()?;
     let numbers: Option<Vec<u64>> = text.split(' ').map(|part| part.parse().ok()).collect();
     numbers?.try_into().ok()

@@ -92,6 +92,8 @@ pub struct Fleet {
     pub disks: [Disk; NODE_COUNT],
     /// What each node's planner adds to the time.
     pub clock_errors_ms: [i64; NODE_COUNT],
+    /// The planners' clock. It is constant during a step, since an entry's interval exceeds the lifetime of a demand.
+    pub plan_time_ms: i64,
     pub site_settings: [Option<&'static str>; NODE_COUNT],
     /// The operation whose shortages each node lists at its next plan.
     pub waiting_operations: [Option<Value>; NODE_COUNT],
@@ -164,6 +166,7 @@ impl Fleet {
             entries: Vec::new(),
             disks: Default::default(),
             clock_errors_ms: [0; _],
+            plan_time_ms: START_MS,
             site_settings: std::array::from_fn(|node| {
                 (node == UNLIMITED_DEVICE).then_some("south")
             }),
@@ -362,7 +365,7 @@ impl Fleet {
             confirmed: &self.checkpoints[self.disks[node].checkpoint_count].rows,
         };
         self.restrictions[node] = Ledger.list_restrictions(&view.rows).unwrap();
-        let now_ms = self.get_time_ms() + self.clock_errors_ms[node];
+        let now_ms = self.plan_time_ms + self.clock_errors_ms[node];
         let plan =
             Ledger.plan_automatic_writes(&rows, &view.membership, &writer, role_start, now_ms);
         let site = self.site_settings[node];
@@ -388,7 +391,7 @@ impl Fleet {
             membership: &view.membership,
             writer: &writer,
             writer_role_start: self.get_role_start(node, &view),
-            now_ms: self.get_time_ms() + self.clock_errors_ms[node],
+            now_ms: self.plan_time_ms + self.clock_errors_ms[node],
             site: self.site_settings[node],
         };
         self.restrictions[node] = Ledger.list_restrictions(&view.rows).unwrap();

@@ -14,8 +14,8 @@ use crate::fleet::{
 use crate::shelves::{ITEM, ROWS, Shelves, build_operation, list_named_reservations};
 
 const STEP_COUNT: usize = 90;
-/// A demand, its repetition, the releases, the grant and its arrival take one round each at most.
-const DEMAND_ROUND_COUNT: usize = 5;
+/// A demand, its repetition, the answer, the releases, the grant and its arrival take one round each at most.
+const DEMAND_ROUND_COUNT: usize = 6;
 const DAY_MS: i64 = 86_400_000;
 const NORTH_DEVICES: [usize; 4] = [2, 3, REPLACED_DEVICE, SPARE_DEVICE];
 /// With at least this quantity on its shelf, each device of a site must have a part.
@@ -215,10 +215,14 @@ impl History {
         for (_, weight) in &mut weights {
             *weight *= [1, 1, 3].choose(&mut self.random).unwrap();
         }
-        for _ in 0..STEP_COUNT {
+        for step_index in 0..STEP_COUNT {
             let (action, _) = *weights
                 .choose_weighted(&mut self.random, |item| item.1)
                 .unwrap();
+            // Every open demand expires at some steps.
+            if step_index % 10 == 0 {
+                self.fleet.plan_time_ms = self.fleet.get_time_ms();
+            }
             self.run_action(action);
             self.check_spenders()?;
         }

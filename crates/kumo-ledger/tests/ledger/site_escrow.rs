@@ -140,7 +140,7 @@ fn refusal_names_the_holders_and_a_withdrawn_demand_restores_the_division() {
     demand_shares(&mut view, &["bo", "ana"], &build_issue(90));
     let message = view.assert_refused("bo", build_issue(90), "not_owner");
     assert!(
-        message.contains("lacks 30; `cy` holds 30; connect"),
+        message.contains("lacks 60; `cy` holds 30, the escrow owner `ana` holds 30; connect"),
         "{message}"
     );
     let message = view.assert_refused("bo", build_issue(91), "not_owner");
@@ -155,6 +155,34 @@ fn demand_of_a_device_that_has_left_blocks_no_later_one() {
     demand_shares(&mut view, &["cy"], &build_issue(90));
     demand_shares(&mut view, &["bo", "ana"], &build_issue(60));
     view.write("bo", build_issue(60));
+}
+
+#[test]
+fn demand_of_a_device_that_left_before_its_repetition_moves_no_share() {
+    let mut view = build_stocked_camp();
+    demand_shares(&mut view, &["cy"], &build_issue(90));
+    run_nodes(&mut view, &["ana", "bo"], &[]);
+    assert_eq!(list_shares(&view), json!({"ana": 30, "bo": 30, "cy": 30}));
+}
+
+#[test]
+fn demand_that_is_not_met_before_its_deadline_moves_no_share() {
+    let mut view = build_stocked_camp();
+    demand_shares(&mut view, &["cy", "ana"], &build_issue(90));
+    view.timestamp_ms += 6000;
+    run_nodes(&mut view, &["ana", "bo"], &[]);
+    assert_eq!(list_shares(&view), json!({"ana": 30, "bo": 30, "cy": 30}));
+    demand_shares(&mut view, &["cy", "ana", "bo"], &build_issue(90));
+    view.write("cy", build_issue(90));
+}
+
+#[test]
+fn holder_keeps_its_share_despite_an_old_demand_of_an_absent_owner() {
+    let mut view = build_stocked_camp();
+    demand_shares(&mut view, &["ana"], &build_issue(90));
+    view.timestamp_ms += 70_000;
+    run_nodes(&mut view, &["bo", "cy"], &[]);
+    assert_eq!(list_shares(&view), json!({"ana": 30, "bo": 30, "cy": 30}));
 }
 
 #[test]
