@@ -1,6 +1,6 @@
 """A site's first delivery can be issued by a tablet that reaches the hub.
 
-The hub passes the site's escrow to a tablet that was switched off before that delivery, although another is connected.
+The hub must not pass the site's escrow to a tablet that was switched off before that delivery.
 With --control, both tablets run.
 """
 

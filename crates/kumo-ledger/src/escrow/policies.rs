@@ -128,6 +128,15 @@ impl Policies {
         self.owners.get(site).unwrap_or(&self.default_owner)
     }
 
+    /// Returns the [`EscrowRow::granted_at`] that applies to `site`.
+    pub fn find_grant(&self, site: &[u8]) -> Option<u64> {
+        (self
+            .grants
+            .get(site)
+            .or(self.grants.get(EscrowRow::DEFAULT_SITE)))
+        .copied()
+    }
+
     pub fn find_own_site(&self, member: &str) -> Option<&[u8]> {
         self.requests.get(member)?.own_site.as_deref()
     }

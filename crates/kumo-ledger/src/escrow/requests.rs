@@ -24,6 +24,8 @@ const MAX_REQUESTED_SITE_COUNT: usize = 4;
 const SITE_KEYWORD: &[u8] = b"@site";
 /// Sets [`Request::is_current_owner`].
 const OWNER_KEYWORD: &[u8] = b"@owner";
+/// Starts [`Request::claimed_grant`], which the same entry has.
+const CLAIM_KEYWORD: &str = "@claim ";
 /// Starts a [`Demand`]. The same entry has its numbers and the number of its names, which follow.
 const DEMAND_KEYWORD: &str = "@demand ";
 
@@ -35,6 +37,8 @@ pub(super) struct Request {
     pub own_site: Option<Vec<u8>>,
     /// Whether an escrow owner without `own_site` selects holders by theirs, which release 0.4.0 does not.
     pub is_current_owner: bool,
+    /// The [grant](super::Policies::find_grant) of `own_site` that the device has offered to take over.
+    pub claimed_grant: Option<u64>,
     pub demands: Vec<Demand>,
 }
 
@@ -45,7 +49,10 @@ impl Request {
             match name {
                 SITE_KEYWORD => request.own_site = names.next().map(<[u8]>::to_vec),
                 OWNER_KEYWORD => request.is_current_owner = true,
-                _ => match parse_demand_header(name) {
+                _ if name.starts_with(CLAIM_KEYWORD.as_bytes()) => {
+                    request.claimed_grant = parse_numbers(name, CLAIM_KEYWORD).map(|[grant]| grant);
+                }
+                _ => match parse_numbers(name, DEMAND_KEYWORD) {
                     Some([sequence_number, instance, quantity, deadline_ms, name_count]) => {
                         let mut names = names.by_ref().take(name_count.min(3) as usize);
                         request.demands.push(Demand {
@@ -69,6 +76,9 @@ impl Request {
             names.extend([SITE_KEYWORD, site].map(Cow::from));
         }
         names.extend(self.is_current_owner.then_some(OWNER_KEYWORD.into()));
+        names.extend(
+            (self.claimed_grant).map(|grant| format!("{CLAIM_KEYWORD}{grant}").into_bytes().into()),
+        );
         for demand in &self.demands {
             // A site name cannot be empty, as a lot can.
             let row_names = demand.names.iter().filter(|name| !name.is_empty());
@@ -100,8 +110,8 @@ impl Request {
     }
 }
 
-fn parse_demand_header(name: &[u8]) -> Option<[u64; 5]> {
-    let text = str::from_utf8(name.strip_prefix(DEMAND_KEYWORD.as_bytes())?).ok()?;
+fn parse_numbers<const COUNT: usize>(name: &[u8], keyword: &str) -> Option<[u64; COUNT]> {
+    let text = str::from_utf8(name.strip_prefix(keyword.as_bytes())?).ok()?;
     let numbers: Option<Vec<u64>> = text.split(' ').map(|part| part.parse().ok()).collect();
     numbers?.try_into().ok()
 }
@@ -131,6 +141,14 @@ impl Planner<'_> {
             });
         if is_device && !policies.member_sites.contains_key(self.writer) {
             self.update_requested_sites(&mut request, refused_entry)?;
+        }
+        if request.own_site != old_request.own_site {
+            request.claimed_grant = None;
+        }
+        if let Some(site) = &request.own_site
+            && self.should_claim_site(site)?
+        {
+            request.claimed_grant = policies.find_grant(site);
         }
         request.is_current_owner |= request.own_site.is_none()
             && (policies.designated_owners.iter()).any(|(site, owner)| {

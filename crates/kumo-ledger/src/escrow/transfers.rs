@@ -68,7 +68,7 @@ impl Planner<'_> {
             {
                 substitute
             } else if owner == self.writer
-                && let Some(successor) = self.find_default_successor(site)?
+                && let Some(successor) = self.find_default_successor(site)
             {
                 successor
             } else if grant.is_some() && (is_obsolete || is_takeover && self.was_member(owner)) {
@@ -179,27 +179,34 @@ impl Planner<'_> {
     }
 
     /// Returns the member that should own `site` instead of this node, if an admin has designated none: a device on its
-    /// LAN, which can divide a delivery without a hub, or the default owner once this node has left that LAN.
-    fn find_default_successor(&self, site: &[u8]) -> Result<Option<&str>, ViewError> {
+    /// LAN that has claimed it, and can divide a delivery without a hub, or the default owner once this node has left that LAN.
+    fn find_default_successor(&self, site: &[u8]) -> Option<&str> {
         let (policies, own_site) = (self.policies, self.policies.find_own_site(self.writer));
         if site == EscrowRow::DEFAULT_SITE
             || own_site == Some(site)
             || policies.designated_owners.contains_key(site)
         {
-            return Ok(None);
+            return None;
         }
-        let Some(device) = self.iter_site_devices(site).next() else {
-            let owner = policies.default_owner.as_str();
-            return Ok(
+        let (grant, owner) = (policies.find_grant(site), policies.default_owner.as_str());
+        (self.iter_site_devices(site))
+            .find(|&device| policies.requests[device].claimed_grant == grant)
+            .or(
                 (own_site.is_some() && owner != self.writer && self.can_own(owner, site))
                     .then_some(owner),
-            );
-        };
-        // The name of a LAN need not be a site of the ledger.
-        let is_ledger_site = policies.member_sites.contains_key(device)
-            || self.rows.get(&Table::Site.encode_key(&[site]))?.is_some()
-            || has_stock_rows(self.rows, site)?;
-        Ok(is_ledger_site.then_some(device))
+            )
+    }
+
+    /// Whether this device should offer to own `site`, whose LAN it is on. A device that is switched off makes no offer.
+    pub(super) fn should_claim_site(&self, site: &[u8]) -> Result<bool, ViewError> {
+        let (policies, owner) = (self.policies, self.policies.get_owner(site));
+        Ok(owner != self.writer
+            && policies.find_own_site(owner) != Some(site)
+            && !policies.designated_owners.contains_key(site)
+            // The name of a LAN need not be a site of the ledger.
+            && (policies.member_sites.contains_key(self.writer)
+                || self.rows.get(&Table::Site.encode_key(&[site]))?.is_some()
+                || has_stock_rows(self.rows, site)?))
     }
 
     /// Whether the precheck lets the owner of `site` spend its unreserved stock.

@@ -216,8 +216,17 @@ fn unlimited_device_gets_no_share_of_a_site_that_has_its_own_devices() {
     let mut view = build_camp(None);
     view.enrol_device("di", 4);
     view.write("admin", build_stock("receive", json!({"quantity": 90})));
-    run_nodes(&mut view, &["di", "admin", "ana", "bo", "cy"], &[]);
+    run_nodes(&mut view, &["di", "ana", "bo", "cy", "admin"], &[]);
     assert_eq!(list_shares(&view), json!({"ana": 30, "bo": 30, "cy": 30}));
+}
+
+#[test]
+fn escrow_passes_only_to_a_device_that_runs() {
+    let mut view = build_camp(None);
+    view.write("admin", build_stock("receive", json!({"quantity": 90})));
+    run_nodes(&mut view, &["admin", "bo"], &[]);
+    assert_eq!(get_owner(&view), b"bo");
+    view.write("bo", build_issue(10));
 }
 
 #[test]
