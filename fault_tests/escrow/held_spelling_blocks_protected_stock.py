@@ -1,6 +1,6 @@
 """A hold acts on each spelling of its lot as on the exact name, also for protected stock.
 
-The lot `ab1` is held as `AB-1`. A tablet then cannot issue more than its share of the next lot with `first_expiring`, or
+The lot `ab1` is held as `AB-1`. A tablet can then issue more than its share of the next lot with `first_expiring`, and
 dispose of the held row. With --control, the hold names `ab1`.
 """
 

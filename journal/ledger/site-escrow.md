@@ -95,6 +95,9 @@ in case the owner has left too. So a holder whose clock is over a minute ahead k
 that of a removed owner's successor. A device now claims the current grant when it sees that a transfer is due, and only such a device gets it. The hub's table of
 contacts was the other option, but the default owner need not be a hub.
 
+**A hold under another spelling blocked demands.** `first_expiring` demanded the held lot, and the precheck refused the grant for a disposal. The planner now skips that lot,
+and its shares can be granted. Returning them, as for an exact hold, would loop with an owner on 0.4.0, and a holder on 0.4.0 can still spend them during a disposal.
+
 ## What rules 7 must still do
 
 - A grant from holder to holder. Today nothing moves without the owner, and a demand takes five steps and about two entries per holder.

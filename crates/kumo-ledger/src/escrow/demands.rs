@@ -16,6 +16,7 @@ use kumo_view::{Shortage, ViewError};
 use super::{Planner, scan_prefix};
 use crate::names::clean_name;
 use crate::operation::{Action, decode_operations};
+use crate::query::HeldLots;
 use crate::rows::{StockKey, StockRow, Table, decode_key};
 
 /// Keeps a request within the limit of a list's length.
@@ -289,12 +290,18 @@ impl<'a> Planner<'a> {
         mut quantity: u64,
     ) -> Result<Vec<(Vec<u8>, u64)>, ViewError> {
         let (mut candidates, mut available_quantity) = (Vec::new(), 0u64);
+        let held_lots = HeldLots::load(self.rows, |item| item == stock.item)?;
         let prefix = Table::Stock.encode_key(&[stock.site, stock.item, b""]);
         scan_prefix(self.rows, &prefix, |key, value| {
             let ([_, _, name], row) = (decode_key(key)?, StockRow::decode(value)?);
             let lot = name.as_bytes();
             let stock = StockKey { lot, ..stock };
-            if row.quantity() > 0 && self.is_divisible(stock, &row)? {
+            if row.quantity() > 0
+                && self.is_divisible(stock, &row)?
+                && held_lots
+                    .find_other_spelling(self.rows, stock.item, lot)?
+                    .is_none()
+            {
                 available_quantity =
                     available_quantity.saturating_add(self.read_available_quantity(stock, &row)?);
                 let expires_on = self.read_lot(stock)?.expires_on.unwrap_or(u64::MAX);

@@ -171,9 +171,17 @@ impl Preparer<'_> {
                 *site_hashes = &encoded_hashes;
             }
             Action::SetPolicy(policy) => self.observe_policy(policy, observed)?,
-            Action::Reserve { stock, .. } => {
-                let held_lots = self.load_held_lots(|item| item == stock.item)?;
-                self.check_held_spellings(&held_lots, *stock)?;
+            Action::Reserve {
+                reservation,
+                stock,
+                holder,
+                ..
+            } => {
+                // The disposal of a lot that is held under another spelling needs shares. No other outflow can spend them.
+                if !self.executor.is_share(reservation, *holder, *stock) {
+                    let held_lots = self.load_held_lots(|item| item == stock.item)?;
+                    self.check_held_spellings(&held_lots, *stock)?;
+                }
                 let stamp = self.executor.find_pending_protection(*stock);
                 // The planner has found no obstacle to the protection whose stamp it states.
                 let is_accepted = self.check_spender(*stock, None, true, input_counter != stamp)?;

@@ -186,6 +186,34 @@ fn holder_keeps_its_share_despite_an_old_demand_of_an_absent_owner() {
 }
 
 #[test]
+fn hold_under_another_spelling_blocks_neither_the_next_lot_nor_the_disposal() {
+    let mut view = build_camp(Some("north"));
+    for lot in ["ab1", "cd2"] {
+        view.write(
+            "bo",
+            build_stock("receive", json!({"quantity": 60, "lot": lot})),
+        );
+    }
+    run_nodes(&mut view, &NORTH_DEVICES, &[]);
+    view.write(
+        "admin",
+        json!({"type": "lot.hold", "hold": "recall", "item": "rice", "lot": "AB-1"}),
+    );
+    view.assert_refused(
+        "bo",
+        build_stock("issue", json!({"quantity": 1, "lot": "ab1"})),
+        "lot_held",
+    );
+    for operation in [
+        build_stock("issue", json!({"quantity": 50, "first_expiring": true})),
+        build_stock("adjust", json!({"delta": -60, "lot": "ab1"})),
+    ] {
+        demand_shares(&mut view, &["bo", "cy", "ana"], &operation);
+        view.write("bo", operation);
+    }
+}
+
+#[test]
 fn delivery_that_two_tablets_scan_is_divided_once() {
     for has_dispatch in [true, false] {
         let mut view = build_camp(Some("north"));
