@@ -1,6 +1,6 @@
 """The automatic raise of the rules waits for an old device that has just written, whatever the hub's wall clock does.
 
-The hub restarts with its clock a year ahead while the tablet is offline, and takes it for absent. With --control, the clock
+The hub restarts with its clock a year ahead while the tablet is offline, and must not skip it. With --control, the clock
 is right. It needs KUMO_BINARY_2DEE6307.
 """
 

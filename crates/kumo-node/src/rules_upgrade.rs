@@ -28,7 +28,7 @@ impl Node {
     }
 
     /// Calls [`upgrade_rules`](Self::upgrade_rules) if this node is an admin, and every member has reported that it
-    /// implements the version, other than devices that have been absent for 30 days. A running node does this every 5 minutes.
+    /// implements the version. A running node does this every 5 minutes.
     pub async fn upgrade_rules_if_supported(&self) -> Result<Option<EntryId>, NodeError> {
         let chain = self.read_view(ViewKind::Confirmed)?.chain().clone();
         let is_due = chain.rules_version() < self.get_target_rules_version()

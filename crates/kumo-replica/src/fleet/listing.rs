@@ -6,8 +6,7 @@ use std::{
 };
 
 use kumo_chain::{Member, Role};
-use kumo_log::{EntryId, LogId, PublicKey};
-use kumo_view::{OrderedHistory, ViewHandle, ViewKind};
+use kumo_log::{LogId, PublicKey};
 use serde::{Deserialize, Serialize};
 
 use super::{FleetMonitor, MemberProfile, MergeProgress, merges::is_log_closed};
@@ -19,11 +18,8 @@ use crate::{context::Context, replication::missing_logs::MemberReports};
 const MAX_LISTED_MERGES: usize = 8;
 /// A hub may learn of the lost link of a removed member this much earlier than of the removal.
 const REMOVAL_DELAY_MS: u64 = 2000;
-/// A device is absent once it has had neither a contact nor a confirmed write, as from a bundle, for this long.
-const ABSENCE_MS: u64 = 30 * 24 * 3600 * 1000;
 
-/// Asks a confirmer for the names of the members that have not reported support for this rules version, other
-/// than absent devices.
+/// Asks a confirmer for the names of the members that have not reported support for this rules version.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct OldMembersRequest(pub u32);
 
@@ -178,46 +174,12 @@ impl FleetMonitor {
         members.map(describe_member).collect()
     }
 
-    pub fn answer_old_members_request(
-        &mut self,
-        call: Call<OldMembersRequest>,
-        context: &mut Context,
-        view: &ViewHandle,
-    ) {
+    pub fn answer_old_members_request(&self, call: Call<OldMembersRequest>, context: &mut Context) {
         let mut members = self.list_members(&context.storage, &context.env);
         members.retain(|state| state.profile.rules_version < Some(call.request.0));
-        let min_time_ms = (context.env.time().wall_clock_ms).saturating_sub_unsigned(ABSENCE_MS);
-        members.retain(|state| {
-            let key = state.member.key;
-            context.storage.is_confirmer(&key)
-                || state.min_contact_age_ms < ABSENCE_MS
-                || self.may_have_written_since(key, min_time_ms, view)
-        });
         members.sort_by_key(|state| !context.storage.is_confirmer(&state.member.key));
         let names = members.into_iter().map(|state| state.member.name).collect();
         call.responder.send_response(&mut context.env, &names);
-    }
-
-    /// Whether the last confirmed entry of `key` is from `time_ms` or later, or cannot be read.
-    fn may_have_written_since(&mut self, key: PublicKey, time_ms: i64, view: &ViewHandle) -> bool {
-        let Some(reader) = view.read(ViewKind::Confirmed) else {
-            return true;
-        };
-        let logs =
-            (reader.chain().logs().iter_writer_logs(key)).filter(|(_, state)| state.length > 0);
-        let Some((log, state)) = logs.max_by_key(|(_, state)| state.checkpoint_index) else {
-            return false;
-        };
-        let id = EntryId {
-            log,
-            index: state.length - 1,
-        };
-        if !self.last_entry_times_ms.contains_key(&id)
-            && let Ok(Some(timestamp_ms)) = reader.find_timestamp_ms(id)
-        {
-            self.last_entry_times_ms.insert(id, timestamp_ms);
-        }
-        (self.last_entry_times_ms.get(&id)).is_none_or(|&timestamp_ms| timestamp_ms >= time_ms)
     }
 
     /// Names those of the refused `keys` that have not been upgraded since.

@@ -16,7 +16,7 @@ use std::{
 };
 
 use kumo_chain::ChainState;
-use kumo_log::{EntryId, PublicKey};
+use kumo_log::PublicKey;
 use kumo_store::Storage;
 use kumo_sync::{
     fleet::{
@@ -90,8 +90,6 @@ pub(crate) struct FleetMonitor {
     unverified_until: Duration,
     next_save_at: Duration,
     has_save_failed: bool,
-    /// The timestamps of the last entries of members without a recent contact. Each takes a read of old history.
-    last_entry_times_ms: BTreeMap<EntryId, i64>,
 }
 
 impl FleetMonitor {

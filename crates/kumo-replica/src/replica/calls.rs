@@ -114,10 +114,9 @@ impl Replica {
                 .answer_request(call.decode(env)?, context),
             Method::TRUST_DISK => answer_trust_request(call.decode(env)?, context),
             Method::QUORUM_ROUTE => self.quorum_route.answer_request(call.decode(env)?, context),
-            Method::OLD_MEMBERS => {
-                self.fleet
-                    .answer_old_members_request(call.decode(env)?, context, &self.view)
-            }
+            Method::OLD_MEMBERS => self
+                .fleet
+                .answer_old_members_request(call.decode(env)?, context),
             _ => call.send_failure(env),
         }
         Some(())
