@@ -75,6 +75,29 @@ class LabelTest(unittest.TestCase):
         self.assertFalse(explain_placeholder(create_wipe(40, 41)))
         self.assertFalse(explain_placeholder(create_wipe(5, 6)))
 
+    def test_automatic_repetition_differs_from_its_lost_decision_only_in_the_attempt(self):
+        def is_accepted(target_reason="duplicate", decision_reason="not_found", writer=SECOND_LOG, **changes):
+            receipt = {"type": "stock.receive", "note": "key/0"}
+            decision = {"type": "entry.amend", "id": f"{FIRST_LOG}:1", "quantity": 9}
+            repetition = decision | {"id": f"{FIRST_LOG}:0", "note": f"automatic repetition of {SECOND_LOG}:0"}
+            history = [
+                create_entry(FIRST_LOG, 0, receipt),
+                create_entry(FIRST_LOG, 1, receipt, target_reason),
+                create_entry(FIRST_LOG, 2, receipt | {"note": "other-key/0"}),
+                create_entry(SECOND_LOG, 0, decision, decision_reason),
+                create_entry(SECOND_LOG, 1, repetition | changes) | {"writer": writer},
+            ]
+            checker = create_checker(history=history)
+            return checker.is_automatic(checker.history[-1], {})
+
+        self.assertTrue(is_accepted())
+        self.assertFalse(is_accepted(target_reason=None))
+        self.assertFalse(is_accepted(decision_reason=None))
+        self.assertFalse(is_accepted(writer=FIRST_LOG))
+        self.assertFalse(is_accepted(quantity=8))
+        self.assertFalse(is_accepted(id=f"{FIRST_LOG}:1"))
+        self.assertFalse(is_accepted(id=f"{FIRST_LOG}:2"))
+
     def test_rejected_count_replaces_the_flag_of_a_late_retry_only_if_it_is_corrected(self):
         def has_flagged_rows(reason, decisions=()):
             row = {"site": "camp", "item": "rice"}

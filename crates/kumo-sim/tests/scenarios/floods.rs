@@ -73,6 +73,25 @@ fn a_flood_in_batches_of_any_size_does_not_delay_another_writers_backlog() -> Te
 }
 
 #[test]
+fn other_writers_overtake_a_flood_that_waits_for_credit() -> TestResult {
+    for operation_count in [1, 5_000] {
+        let mut cluster = start_slow_cluster()?;
+        cluster.set_admission_window(HUB, 4_096);
+        cluster.set_sync_delay(HUB, Duration::from_millis(200));
+        send_flood(&mut cluster, 1_000);
+        run_seconds(&mut cluster, 3)?;
+        let write = save_operations(&mut cluster, HONEST, &vec![PUT; operation_count])?;
+        wait_until_confirmed(&mut cluster, write)?;
+        let length = cluster.chain().confirmed_length();
+        assert!(
+            length < FLOOD_ENTRY_COUNT / 4,
+            "operation_count {operation_count}: the write was confirmed at the length {length}"
+        );
+    }
+    Ok(())
+}
+
+#[test]
 fn a_hub_with_a_full_queue_of_queries_answers_a_ping_before_the_running_query() -> TestResult {
     use kumo_replica::{ApplicationQuery, Destination, PingRequest, Reply, Request, RpcRequest};
 

@@ -113,11 +113,11 @@ impl Transfer {
         .is_empty()
     }
 
-    /// The next piece of a stream. `None` if its window is full, or if it has ended or failed.
+    /// The next piece of a stream. `None` if its window is full, or if it has ended.
     pub fn encode_piece(&mut self) -> Option<RowPiece> {
         if let Some(mut job) = self.sender.poll_job(|_| true) {
-            let piece = job.run().ok();
-            self.sender.finish_job(job, piece);
+            let piece = job.run().unwrap();
+            assert_eq!(self.sender.finish_job(job, Some(piece)), []);
         }
         Some(self.sender.poll_piece(|_| true)?.1)
     }

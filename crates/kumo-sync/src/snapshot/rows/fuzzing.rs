@@ -36,11 +36,10 @@ pub fn check_row_assembly(input: &[u8]) {
         let hash = hashes[usize::from(value) % hashes.len()];
         let mut piece = None;
         match action % ACTION_COUNT {
-            0 => piece = transfer.encode_piece(),
-            1 => drop(transfer.encode_piece()),
+            0 => piece = try_encode_piece(&mut transfer),
+            1 => drop(try_encode_piece(&mut transfer)),
             2 => {
-                piece = transfer
-                    .encode_piece()
+                piece = try_encode_piece(&mut transfer)
                     .map(|piece| change_piece(piece, selector, value, hash))
             }
             3 => piece = transfer.sent_pieces.get(usize::from(selector)).cloned(),
@@ -59,6 +58,17 @@ pub fn check_row_assembly(input: &[u8]) {
     finish_decoding(&mut transfer, running_job);
     finish_transfer(&mut transfer);
     transfer.assert_complete();
+}
+
+/// A changed request can make the encoder fail, which ends its stream.
+fn try_encode_piece(transfer: &mut Transfer) -> Option<RowPiece> {
+    if let Some(mut job) = transfer.sender.poll_job(|_| true) {
+        let piece = job.run().ok();
+        let has_failed = piece.is_none();
+        let failed_streams = transfer.sender.finish_job(job, piece);
+        assert!(has_failed || failed_streams.is_empty());
+    }
+    Some(transfer.sender.poll_piece(|_| true)?.1)
 }
 
 /// Maps half of the bytes to small indexes, and the others to the largest ones.
