@@ -144,6 +144,7 @@ directory and give it a line here. `scripts/check_links.py` checks that.
 - [Simulation](testing/simulation.md): the production protocol on a simulated clock, network and disk
 - [Fault tests on real processes](testing/fault-tests.md)
 - [One harness for the fault tests](testing/fault-test-harness.md)
+- [The changed tests of release 0.5.0](testing/changed-tests-0.5.0.md)
 - [Why the fault tests passed 0.1.0](testing/test-gaps.md)
 - [Fuzzing](testing/fuzzing.md)
 - [The goods model](testing/goods-model.md): the rules against simulated shelves
