@@ -12,6 +12,7 @@ Changes of only a comment, a signature or a struct field are not listed. The rev
 | `floods.rs`: `a_flood_in_batches_of_any_size_…` | It now has snapshots, and its flood fits into the admission window. It passed when the heaviest writer was admitted first. | The new `other_writers_overtake_a_flood_that_waits_for_credit` fails with that defect. A flood whose rows are as large as its entries remains untested on a slow downlink. |
 | The row streams' fixture and fuzz target | An error of the encoder only ended the stream, and the result of `finish_job` was ignored. | Both assertions are back. |
 | `record_check.py`: `is_repeated_decision` | It accepts a new kind of automatic entry, and had no test. It requires a `not_found` original by the same writer, with equal fields and the counted attempt in place of a duplicate. | A test plants six faults beside it. It does not limit the number of repetitions, since a crash can cause a second. |
+| The escrow model's clock | The planners' clock stood still during the check that connected nodes stop writing, since demands would expire. | It advances in each round in which no write waits for shares. The 200 seeds pass. |
 | The verifier: `verify_history` | It repeats a read after 408, 503, 504 or a transport error, so a needless transient error passes. Every item is still compared, and a lasting error ends in the caller's timeout. | None. A hub that fetches its history after a snapshot may answer 503. |
 | The fault tests' default timeouts | The shortest for a request rose from 45 to 60 s, and for a command from 120 to 150 s. Others fell. The scripts about files no longer use QUIC. | None. No case changed its result through that. |
 
@@ -44,6 +45,7 @@ Changes of only a comment, a signature or a struct field are not listed. The rev
 | Console: `jobs`, `sites`, and the share in `side_effects` | They make the hub the escrow owner, to get a partial share. |
 | Console: `safeguards` and `results` | The lot `41` is misspelled where `417` no longer is. The banner's test scrolls to the last row itself. |
 | `formats_4.rs` | A copy without a site has the digest and the lists, and one with its site has the card and the keys. |
+| `pruned_recipes.rs` | It waits for the device's quorum before it requires a status without problems. |
 | `retries/reversals.rs`, the tests of photographs, and the ledger's fixture | Shared setup. The old inputs and assertions remain. |
 
 ## Stricter
@@ -63,5 +65,11 @@ CI runs `returning_camps_overload_hubs --pause`, which allows 1.55 applies per e
 [Two other checks do](return-benchmark.md#the-overload-test): 52 anchors where none is allowed, and 1,516,000 unconfirmed entries where 1,114,112 are.
 The case also requires equal digests, and that every operation is confirmed. The limit of 1.05 applies only in the extended suite.
 In CI, the simulator's `LinearWork` invariant also bounds the applies.
+
+## Tests that are newer than 0.4.0
+
+- The test of a raise that skips absent devices was deleted with that feature. `clocks/fast_hub_clock_raises_rules` requires the wait again.
+- A demand has one more step, so the escrow model allows six rounds instead of five.
+- `one_tablet_of_an_offline_camp_issues_a_whole_delivery` no longer asserts the missing quantity, which depends on timing. `site_escrow.rs` asserts the exact message.
 
 `kumo check` did not change.

@@ -545,6 +545,10 @@ impl Fleet {
     pub fn run_until_idle(&mut self) -> Result<(), String> {
         for _ in 0..MAX_ROUND_COUNT {
             let (writers, entry_count) = (self.list_writers(), self.entries.len());
+            // A waiting write would renew its demand after each advance.
+            if self.shortages.iter().all(Vec::is_empty) {
+                self.plan_time_ms = self.get_time_ms();
+            }
             self.connect_nodes(&writers);
             writers.iter().for_each(|&node| self.run_planner(node));
             if self.entries.len() == entry_count {
