@@ -90,6 +90,7 @@ A model that tested this design against release 0.4.0 found these.
 
 The owner also grants all or nothing, since a part stayed with a writer that left during its wait. A holder ignores a deadline that is a minute old,
 in case the owner has left too. So a holder whose clock is over a minute ahead keeps its share, as under 0.4.0. No protocol can tell whether the last grant arrives.
+On a loaded machine, the slowest whole row of `kumo bench shares` took 1.67, 0.78 and 0.57 s, against 0.59 and 0.65 s before. With `--hub-owner` it took 4.44 and 4.36 s, against 3.57 s.
 
 **The escrow passed to a tablet that was switched off.** Its statement of a site could be months old when the site's first stock made the transfer due, and so could
 that of a removed owner's successor. A device now claims the current grant when it sees that a transfer is due, and only such a device gets it. The hub's table of

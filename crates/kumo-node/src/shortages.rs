@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep};
 use crate::automatic_writes::PlanSource;
 use crate::{Node, NodeError, SavedEntries, WriteOptions};
 
-/// Allows two round trips to a supplier behind a satellite link.
+/// Allows three round trips to a supplier behind a satellite link.
 const WAIT_TIMEOUT: Duration = Duration::from_secs(5);
 /// After a timeout, a write that needs at least as much is refused at once for this time.
 const FAILURE_LIFETIME: Duration = Duration::from_secs(10);
