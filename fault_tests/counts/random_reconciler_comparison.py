@@ -66,6 +66,10 @@ def run_test(fleet):
     fleet.hub.confirm_operations(*(build_stock("receive", *key, quantity) for key, quantity in shelves.items()))
     devices = [fleet.add_offline_device(f"tablet-{index}") for index in range(3)]
     hubs = [fleet.hub, copy_hub(fleet)]
+    # The copy has written more entries, and a period that starts at another operation changes the flags.
+    for hub in hubs:
+        hub.put_value("padding", wait="confirmed")
+        hub.confirm_operations(*[{"type": "kv.put", "key": "padding", "value": 1}] * (200 - hub.get_status()["length"]))
     for round_index in range(int(get_option("rounds", 6))):
         for _ in range(4):
             for device in RANDOM.sample(devices, 3):
