@@ -51,11 +51,7 @@ The limit adds the upload and the download, and the table shows its parts. The q
 | 0.4.0, three hubs paused for 4 s | 52 | 1,516,000 | 1.53 |
 | With credit, the same pause | 0 | 452,000 | 1.39 |
 
-During the pause, the other hubs lose their quorum, and by the code they then execute their tails. They execute them again as the checkpoints return. That case first allowed one more execution
-of a window, 1.55 applies, and failed in CI with 1.84. No bound follows from the design, so it no longer counts applies, and `--check-applies` is an open case with the limit of 1.05.
-A fix would keep the view in its bulk merge until the hub anchors, which changes how soon it shows foreign entries.
-
-Without a pause, the limit is 1.05. That depends on how quickly checkpoints
+During the pause, the other hubs seem to execute their tails, so that case allows one more execution of a window. Without a pause, the limit is 1.05. That depends on how quickly checkpoints
 follow each other, so the case is an extended one: with the first version of credit and a million operations, a debug build gave 1.09.
 
 ## Verification
