@@ -66,10 +66,14 @@ CI runs `returning_camps_overload_hubs --pause`, which allows 1.55 applies per e
 The case also requires equal digests, and that every operation is confirmed. The limit of 1.05 applies only in the extended suite.
 In CI, the simulator's `LinearWork` invariant also bounds the applies.
 
+The case has failed in CI with 1.84 applies, since hubs apply their tails again after a pause. That check was removed and then restored unchanged.
+The cause is a known issue, so the case can fail again.
+
 ## Tests that are newer than 0.4.0
 
 - The test of a raise that skips absent devices was deleted with that feature. `clocks/fast_hub_clock_raises_rules` requires the wait again.
 - A demand has one more step, so the escrow model allows six rounds instead of five.
 - `one_tablet_of_an_offline_camp_issues_a_whole_delivery` no longer asserts the missing quantity, which depends on timing. `site_escrow.rs` asserts the exact message.
+- `clocks/fast_hub_clock_raises_rules` waits until the hub has evaluated the raise. `counts/random_reconciler_comparison` aligns the periods of its two hubs. Their assertions are unchanged.
 
 `kumo check` did not change.
