@@ -39,6 +39,8 @@ pub(crate) struct Anchoring {
     /// Whether the fleet was under load at that time.
     was_loaded: bool,
     majority_linked_at: Option<Duration>,
+    /// Until when a confirmer that had its quorum under load expects it back.
+    quorum_expected_until: Option<Duration>,
     /// Since when unanchored work has been held with no new anchor.
     waiting_since: Option<Duration>,
     anchored_count: u64,
@@ -50,6 +52,7 @@ impl Anchoring {
             quorum_seen_at: now,
             was_loaded: false,
             majority_linked_at: None,
+            quorum_expected_until: None,
             waiting_since: None,
             anchored_count: 0,
         }
@@ -63,6 +66,11 @@ impl Anchoring {
             None if self.was_loaded => self.quorum_seen_at + LOADED_OUTAGE_DELAY,
             None => self.quorum_seen_at + OUTAGE_DELAY,
         }
+    }
+
+    /// Whether a lack of the quorum began under load, and is no outage yet.
+    pub fn is_quorum_expected(&self, env: &mut Environment) -> bool {
+        (self.quorum_expected_until).is_some_and(|time| !env.is_due(time))
     }
 
     /// `is_loaded` says whether the fleet has a large backlog.
@@ -86,6 +94,8 @@ impl Anchoring {
         }
         self.majority_linked_at = is_linked_to_majority(&context.storage, &context.peers)
             .then(|| self.majority_linked_at.unwrap_or(now));
+        self.quorum_expected_until =
+            (role.is_confirmer && self.was_loaded).then(|| self.compute_outage_time(is_loaded));
         // A confirmer that is behind would anchor work that may be confirmed already.
         let is_behind = !readiness.has_view();
         if counts.unanchored == 0 || self.quorum_seen_at == now || is_behind {

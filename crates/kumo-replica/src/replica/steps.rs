@@ -211,6 +211,8 @@ impl Replica {
                 })
             }
             Step::SupplySnapshots => {
+                let is_quorum_expected = self.anchoring.is_quorum_expected(&mut context.env);
+                (self.snapshots).report_replication_state(context, is_quorum_expected);
                 let links = self.snapshots.supply_snapshots(
                     context,
                     (self.replicator.subscriptions(), self.replicator.exchange()),

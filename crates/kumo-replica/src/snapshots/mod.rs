@@ -302,13 +302,8 @@ impl SnapshotManager {
         }
     }
 
-    /// Returns the links whose peers get a snapshot instead of their next checkpoints.
-    pub fn supply_snapshots(
-        &mut self,
-        context: &mut Context,
-        (subscriptions, exchange): (&Subscriptions, &EntryExchange),
-        member_updates: &MemberUpdates,
-    ) -> PausedLinks {
+    /// Tells the view which checkpoints to expect.
+    pub fn report_replication_state(&self, context: &Context, is_quorum_expected: bool) {
         let awaits_snapshot = self
             .downloader
             .get_fast_forward_target(&context.storage, &self.catalog)
@@ -318,7 +313,17 @@ impl SnapshotManager {
             &context.storage,
             &context.peers,
             awaits_snapshot,
+            is_quorum_expected,
         ));
+    }
+
+    /// Returns the links whose peers get a snapshot instead of their next checkpoints.
+    pub fn supply_snapshots(
+        &mut self,
+        context: &mut Context,
+        (subscriptions, exchange): (&Subscriptions, &EntryExchange),
+        member_updates: &MemberUpdates,
+    ) -> PausedLinks {
         self.downloader
             .decode_rows(&mut context.peers, &self.catalog, &mut context.env);
         let mut offers = select_offers(
@@ -613,6 +618,7 @@ fn get_replication_state(
     storage: &ChainStorage,
     peers: &Peers,
     awaits_snapshot: bool,
+    is_quorum_expected: bool,
 ) -> kumo_view::ReplicationState {
     use kumo_view::ReplicationState::{CatchingUp, Confirming, NoQuorum};
     let count = storage.checkpoint_count();
@@ -623,6 +629,7 @@ fn get_replication_state(
     };
     match peers.local_status().quorum_distance {
         _ if awaits_snapshot => CatchingUp,
+        None if is_quorum_expected => Confirming,
         None => NoQuorum,
         Some(_) if is_behind() => CatchingUp,
         Some(_) => Confirming,
