@@ -67,7 +67,7 @@ The case also requires equal digests, and that every operation is confirmed. The
 In CI, the simulator's `LinearWork` invariant also bounds the applies.
 
 The case has failed in CI with 1.84 applies, since hubs apply their tails again after a pause. That check was removed and then restored unchanged.
-The cause is a known issue, so the case can fail again.
+[A later change](return-benchmark.md#the-overload-test) removes one cause, but the case may fail again.
 
 ## Tests that are newer than 0.4.0
 
@@ -75,5 +75,7 @@ The cause is a known issue, so the case can fail again.
 - A demand has one more step, so the escrow model allows six rounds instead of five.
 - `one_tablet_of_an_offline_camp_issues_a_whole_delivery` no longer asserts the missing quantity, which depends on timing. `site_escrow.rs` asserts the exact message.
 - `clocks/fast_hub_clock_raises_rules` waits until the hub has evaluated the raise. `counts/random_reconciler_comparison` aligns the periods of its two hubs. Their assertions are unchanged.
+- Since that change, no core thread decodes a block in the simulator's split, so `a_split_heals_during_a_merge` requires that, and its expected failure is deleted.
+  The code that decodes is unchanged, and stays a known issue.
 
 `kumo check` did not change.

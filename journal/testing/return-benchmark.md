@@ -55,7 +55,8 @@ During the pause, the other hubs seem to execute their tails, so that case allow
 It then failed in CI with 1.84. The first response removed its limit, which a reviewer refused, and that was reverted.
 By the code, a view without a quorum executes its tail a second time to get undo records, and reorders without a delay. A hub that loses its quorum under load now
 tells its view to expect checkpoints until it would anchor. The view still shows the tail 2 s after the last progress.
-Debug builds on a busy machine, side by side: 1.20, 1.21, 1.21 and 1.28 with that change, and 1.14 and 1.43 without. An idle release build without it had 1.53, 1.61 and 1.71.
+Debug builds on a busy machine, side by side: 1.20, 1.21, 1.21, 1.24, 1.28 and 1.49 with that change, and 1.14, 1.37, 1.43 and 1.545 without.
+An idle release build without it had 1.53, 1.61 and 1.71. The ranges overlap, so the gain is not established, and the case may fail again.
 
 Without a pause, the limit is 1.05. That depends on how quickly checkpoints
 follow each other, so the case is an extended one: with the first version of credit and a million operations, a debug build gave 1.09.

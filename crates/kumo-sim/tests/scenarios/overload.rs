@@ -8,13 +8,6 @@ use kumo_sim::{Defect, HubFault, Invariant, OverloadReport, OverloadScenario, Si
 use crate::support::TestResult;
 
 static PLAIN_REPORT: LazyLock<OverloadReport> = LazyLock::new(|| build_scenario().run().unwrap());
-static SPLIT_REPORT: LazyLock<OverloadReport> = LazyLock::new(|| {
-    let scenario = OverloadScenario {
-        fault: Some(HubFault::Split(Duration::from_secs(16))),
-        ..build_scenario()
-    };
-    scenario.run().unwrap()
-});
 
 /// Five hubs and six camps, with backlogs of eight admission windows.
 fn build_scenario() -> OverloadScenario {
@@ -84,20 +77,18 @@ fn a_merge_continues_without_the_leader_and_another_hub() -> TestResult {
 
 #[test]
 fn a_split_heals_during_a_merge() -> TestResult {
+    let scenario = OverloadScenario {
+        fault: Some(HubFault::Split(Duration::from_secs(16))),
+        ..build_scenario()
+    };
+    let report = scenario.run()?;
     let invariants = [
         Invariant::LinearWork,
+        Invariant::BoundedSteps,
         Invariant::ControlFirst,
         Invariant::Recovery,
     ];
-    (invariants.iter()).try_for_each(|invariant| SPLIT_REPORT.check_invariant(*invariant))
-}
-
-#[test]
-#[should_panic(expected = "blocks decoded")]
-fn known_issue_a_core_thread_decodes_a_spilled_block_after_a_split() {
-    SPLIT_REPORT
-        .check_invariant(Invariant::BoundedSteps)
-        .unwrap();
+    (invariants.iter()).try_for_each(|invariant| report.check_invariant(*invariant))
 }
 
 #[test]
