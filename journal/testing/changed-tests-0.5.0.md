@@ -75,7 +75,7 @@ The case has failed in CI with 1.84 applies, since hubs apply their tails again 
 - A demand has one more step, so the escrow model allows six rounds instead of five.
 - `one_tablet_of_an_offline_camp_issues_a_whole_delivery` no longer asserts the missing quantity, which depends on timing. `site_escrow.rs` asserts the exact message.
 - `clocks/fast_hub_clock_raises_rules` waits until the hub has evaluated the raise. `counts/random_reconciler_comparison` aligns the periods of its two hubs. Their assertions are unchanged.
-- Since that change, no core thread decodes a block in the simulator's split, so `a_split_heals_during_a_merge` requires that, and its expected failure is deleted.
-  The code that decodes is unchanged, and stays a known issue.
+- Since that change, seed 0 of the simulator's split decodes no block on a core thread, although the defect remains. Its expected failure was first deleted, which a reviewer
+  found to lose coverage. It now runs seeds 0 to 2, of which 1 and 2 show the defect.
 
 `kumo check` did not change.

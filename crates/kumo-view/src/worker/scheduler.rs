@@ -28,7 +28,7 @@ pub enum ReplicationState {
     /// No confirmer majority is reachable, so none are expected.
     #[default]
     NoQuorum,
-    /// A majority is reachable, and will confirm the unconfirmed entries.
+    /// A majority is reachable or only paused under load, and will confirm the unconfirmed entries.
     Confirming,
     /// They exist, and the node is downloading them or a snapshot.
     CatchingUp,
