@@ -29,7 +29,7 @@ import {
  * @property {boolean} [isNodeDown] The request for the key found no node.
  * @property {string} [generatedName] The name of a task, handoff or reservation that the user has not named.
  * @typedef {{source: string, values?: object}} Derivation The values that a dialog read from the view for its input `source`.
- * @typedef {WriteRequest & WriteKey & {dialogId: string, node?: NodeState, skipsPrecheck?: boolean, derivation?: Derivation, ownKey?: string, time?: number, isDated?: boolean}} Attempt `node` and `time` precede the first request. `ownKey` is sent instead of `key`. With `isDated`, its movements are sent with `time`.
+ * @typedef {WriteRequest & WriteKey & {dialogId: string, node?: NodeState, skipsPrecheck?: boolean, derivation?: Derivation, ownKey?: string, time?: number, isDated?: boolean, savedMessage?: string}} Attempt `node` and `time` precede the first request. `ownKey` is sent instead of `key`. With `isDated`, its movements are sent with `time`. `savedMessage` is the banner's report that it is saved.
  */
 
 const ATTEMPTS_KEY = "kumo.attempts";
@@ -257,18 +257,25 @@ async function postAttempt(attempt, dialogId, isFirstRequest = false) {
   recordWrite(attempt.description, receipts, attempt.body);
   if (attempt.figureSet) discardFigures(attempt.figureSet);
   for (const label of ["Not saved", "No record"]) removeResults(`${label}: ${describeAttempt(attempt)}.`);
+  let savedMessage;
   for (const other of listAttempts()) {
     if (other.key !== attempt.key) continue;
     const [saved, earlier] = [attempt, other].map(describeAttempt);
     if (!isSameRequest(other, attempt)) {
       const doubt = await describeDoubt(other, receipt);
-      if (doubt) [`Saved: ${saved}.`, doubt].forEach(addResult);
-      else if (other.dialogId === dialogId) continue;
+      if (doubt) {
+        savedMessage = `Saved: ${saved}.`;
+        [savedMessage, doubt].forEach(addResult);
+      } else if (other.dialogId === dialogId) continue;
       else if (other.description !== attempt.description) addResult(`Not saved: ${earlier}.`);
-      else addResult(`Saved once: ${saved}. It replaces the interrupted attempt: ${earlier}.`);
+      else {
+        savedMessage = `Saved once: ${saved}. It replaces the interrupted attempt: ${earlier}.`;
+        addResult(savedMessage);
+      }
     } else if (other.dialogId !== dialogId) addLateAttempt(other);
   }
-  if (dialogId) addUnseenReceipt(dialogId, attempt);
+  // A second message about the same write would read like a second write.
+  if (dialogId) addUnseenReceipt(dialogId, { ...attempt, savedMessage });
   removeAttempts(({ key }) => key === attempt.key);
   return true;
 }

@@ -42,7 +42,7 @@ export function describeAttempt({ description, body }) {
 
 /** @param {Attempt} attempt */
 function describeSavedAttempt(attempt) {
-  return `Saved once: ${describeAttempt(attempt)}.`;
+  return attempt.savedMessage ?? `Saved once: ${describeAttempt(attempt)}.`;
 }
 
 /** Returns the banner's messages. @returns {string[]} */

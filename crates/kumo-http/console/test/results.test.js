@@ -148,3 +148,20 @@ test("a saved write is not reported as unsaved", async () => {
   await waitForResults(results);
   assert.deepEqual(device.listStock(), ["north/rice: 66"]);
 });
+
+test("a write that the banner has reported is not reported again if the page cannot be redrawn", async () => {
+  await device.stop();
+  await issueRice("20");
+  await findButton(page, "Cancel").tap();
+  await restartDevice();
+  await findButton(findRow("rice"), "Issue").tap();
+  await page.route(/\/v1\/stock\?.*instances/, (route) => route.abort());
+  await saveAgain({ quantity: "4" });
+  await page.waitForFunction(() => localStorage.getItem("kumo.lateAttempts")?.includes("Issue 4"));
+  await page.unrouteAll();
+  await page.reload();
+  await waitForResults(["Saved: Issue 4 × rice at north.", formatNoRecord("Issue 20 × rice at north")]);
+  await issueRice("4");
+  await waitForAlert("saved as one: Issue 4");
+  assert.deepEqual(device.listStock(), ["north/rice: 96"]);
+});
