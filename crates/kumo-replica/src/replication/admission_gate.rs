@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kumo_log::{LogId, Run, batch::read_directory};
+use kumo_log::{Head, LogId, Run, batch::read_directory};
 use kumo_order::Graph;
 use kumo_sync::{
     replication::{
@@ -169,7 +169,12 @@ impl AdmissionGate {
             logs.graph.chain().confirmed_length(),
             logs.graph.counts().held,
         );
+        let count_missing =
+            |Head { log, length }| length.saturating_sub(logs.graph.get_stored_length(&log));
         let deadline = self.fleet_backlog.advance(now, peers, counts, |peers| {
+            self.queue.update_backlogs(|link| {
+                (exchange.iter_offers(link).map(count_missing)).fold(0, u64::saturating_add)
+            });
             exchange.count_offered_entries(now, peers, |link| self.queue.has_link(link), logs)
         });
         // Checkpoints and anchors follow admission in the order of steps.

@@ -1,7 +1,7 @@
 //! Admits the camps' backlogs at a confirmer against credit, and shares that credit among their writers.
 //!
-//! A batch without credit waits here in its compressed form, where fresh writes and writers with less recent usage
-//! overtake it. A link with many waiting bytes is paused, so the rest of a backlog waits on its device.
+//! A batch without credit waits here in its compressed form, where fresh writes and smaller backlogs overtake it.
+//! A link with many waiting bytes is paused, so the rest of a backlog waits on its device.
 //! See `journal/merge/overload.md`.
 
 mod credit;
@@ -27,7 +27,7 @@ pub use self::{
 };
 use self::{
     credit::{Balance, Credit},
-    usage::{MIN_HEAVY_USAGE, WriterUsages},
+    usage::{MIN_FLOOD_USAGE, MIN_HEAVY_USAGE, WriterUsages},
 };
 use super::{LogRange, Peers, TopicMessage};
 use crate::topology::LinkId;
@@ -99,6 +99,8 @@ struct LinkQueue {
     byte_count: usize,
     /// The logs whose later runs must wait too.
     logs: BTreeSet<LogId>,
+    /// The entries that the link offers and this node has not stored, the waiting ones included.
+    backlog_count: u64,
 }
 
 /// The messages that wait on each link, this confirmer's credit, and each writer's recent usage.
@@ -227,7 +229,17 @@ impl AdmissionQueue {
         true
     }
 
-    /// Takes the first message of the link where that has the least usage, if it may be handled. Without a `load`, all may.
+    /// Sets the backlog of each link with waiting messages to the result of `count_backlog`.
+    pub fn update_backlogs(&mut self, count_backlog: impl Fn(LinkId) -> u64) {
+        for (link, queue) in &mut self.links {
+            queue.backlog_count = count_backlog(*link);
+        }
+    }
+
+    /// Takes the first message of the link with the smallest backlog, if it may be handled. Without a `load`, all may.
+    ///
+    /// Camps therefore finish one after another, and the rows of their sites become final early. A writer's recent usage
+    /// counts as backlog, so announcing a flood in small parts gains nothing.
     pub fn pop_message(
         &mut self,
         now: Duration,
@@ -236,7 +248,12 @@ impl AdmissionQueue {
         let rank_link = |(link, queue): (&LinkId, &LinkQueue)| {
             let item = &queue.items[0];
             let usage = self.usages.get_max_usage(now, &item.writers);
-            (usage, item.entry_count, *link)
+            let rank = match usage {
+                _ if item.entry_count == 0 => (false, 0),
+                MIN_FLOOD_USAGE.. => (true, usage),
+                _ => (false, usage.saturating_add(queue.backlog_count)),
+            };
+            (rank, item.entry_count, *link)
         };
         let (_, entry_count, link) = self.links.iter().map(rank_link).min()?;
         if let Some(load) = load.filter(|_| entry_count > 0) {

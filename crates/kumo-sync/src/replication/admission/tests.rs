@@ -205,6 +205,24 @@ fn a_heavy_writer_is_admitted_last_and_cannot_overflow_the_queue() {
 }
 
 #[test]
+fn backlogs_are_admitted_one_after_another_by_size_and_before_a_flood() {
+    let mut fixture = Fixture::default();
+    fixture.add_usage(0, MAX_USAGE);
+    let mut backlog_counts = [2_048, 900_000, 16_000, 64_000];
+    for index in [0, 1, 2, 3].repeat(2) {
+        assert!(fixture.push_batch(LinkId(index.into()), index, 1));
+    }
+    let links = std::iter::from_fn(|| {
+        (fixture.queue).update_backlogs(|link| backlog_counts[link.0 as usize]);
+        let LinkId(index) = fixture.pop_link(NOW)?;
+        backlog_counts[index as usize] -= 1024;
+        fixture.add_usage(index as u8, 1024);
+        Some(index)
+    });
+    assert_eq!(Vec::from_iter(links), [2, 2, 3, 3, 1, 1, 0, 0]);
+}
+
+#[test]
 fn a_single_write_is_fresh_again_within_seconds_of_its_writers_backlog() {
     let mut fixture = Fixture::with_intake(BACKLOG_SHARE, false);
     fixture.add_usage(0, MAX_USAGE);

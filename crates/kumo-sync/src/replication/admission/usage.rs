@@ -12,6 +12,8 @@ const BYTES_PER_USAGE_UNIT: usize = 256;
 const MAX_FRESH_USAGE: u64 = 256;
 /// A writer with this usage, which is two weeks of a device's work, is heavy.
 pub(super) const MIN_HEAVY_USAGE: u64 = 32_768;
+/// Writers with this usage take turns after every other backlog, however large that is.
+pub(super) const MIN_FLOOD_USAGE: u64 = 3 * MIN_HEAVY_USAGE;
 pub(super) const MAX_USAGE: u32 = 4 * MIN_HEAVY_USAGE as u32;
 
 #[derive(Debug, Default)]
