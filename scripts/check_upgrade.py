@@ -36,7 +36,7 @@ BATCH_OPERATION_COUNT = 20
 KILL_DELAYS_SECONDS = [0.002, 0.005, 0.01, 0.02, 0.04, 0.08, 0.16]
 PROTECTED_ROW = {"site": "pharmacy", "item": "insulin"}
 PROTECTED_QUANTITY = 300
-RULES_VERSION = 6
+RULES_VERSION = 7
 
 
 def is_link_compatible(program: list[str]) -> bool:

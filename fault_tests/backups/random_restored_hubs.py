@@ -25,7 +25,7 @@ from fault_tests.harness.node import Node
 from fault_tests.harness.options import BINARY
 from fault_tests.harness.recovery import resume_hubs
 from fault_tests.harness.scenario import run_scenario
-from fault_tests.harness.upgrades import raise_to_rules_6
+from fault_tests.harness.upgrades import raise_to_newest_rules
 from fault_tests.harness.volume import Volume
 from fault_tests.harness.workload import Workload, compare_views, list_unflagged_changes, read_view
 
@@ -83,7 +83,7 @@ def check_merge(root):
     for node in hubs + tablets:
         node.wait_until_ready()
     if OPTIONS.release and OPTIONS.raised in ("abandoned", "both"):
-        raise_to_rules_6(hub)
+        raise_to_newest_rules(hub)
     if OPTIONS.protected:
         workload.write_operation(hub, {"type": "item.set", "item": "insulin", "protected": True}, "confirmed")
     for _ in range(4):
@@ -102,7 +102,7 @@ def check_merge(root):
         node.start_process()
     resume_hubs(hubs)
     if OPTIONS.release and OPTIONS.raised in ("chosen", "both"):
-        raise_to_rules_6(hub)
+        raise_to_newest_rules(hub)
     add_checkpoints(hub, checkpoint_count := RANDOM.choice([1, 10, 300]))
     print(f"{hub_count=} {checkpoint_count=} write_count={len(workload.receipts)}")
     if RANDOM.random() < 0.5:

@@ -13,10 +13,10 @@ from fault_tests.harness.deployment import (
 )
 from fault_tests.harness.node import Node
 from fault_tests.harness.operations import build_movement
-from fault_tests.harness.options import BINARY, IS_CONTROL, OLD_BINARIES
+from fault_tests.harness.options import BINARY, IS_CONTROL, NEWEST_RULES_VERSION, OLD_BINARIES
 from fault_tests.harness.recovery import back_up_hub, resume_hubs
 from fault_tests.harness.scenario import run_scenario
-from fault_tests.harness.upgrades import raise_to_rules_6
+from fault_tests.harness.upgrades import raise_to_newest_rules
 from fault_tests.harness.waiting import wait_until
 
 OLD_BINARY = OLD_BINARIES["0.3.0"]
@@ -36,7 +36,7 @@ def check_merge(root):
         back_up_hub(node, root / f"{node.name}-backup")
     for node in *hubs, tablet:
         restart_node(node, BINARY)
-    raise_to_rules_6(hub)
+    raise_to_newest_rules(hub)
     (receipt,) = tablet.confirm_operations(build_movement("receive", 5))
     disconnect_device(tablet)
     tablet.run_command("bundle", "export", bundle_path := str(root / "lost.kumo"))
@@ -57,7 +57,8 @@ def check_merge(root):
             restart_node(node, BINARY)
     wait_until(lambda: merge_bundle().returncode == 0, "the merge")
     actual = hub.get_status()["rules_version"], hub.find_receipt(receipt["id"])["outcome"]
-    return [] if actual == (6, "applied") else [f"expected rules 6 and an applied write, got {actual}"]
+    expected = NEWEST_RULES_VERSION, "applied"
+    return [] if actual == expected else [f"expected the rules_version and outcome {expected}, got {actual}"]
 
 
 run_scenario(check_merge)

@@ -18,7 +18,7 @@ from fault_tests.harness.operations import build_movement
 from fault_tests.harness.options import BINARY, IS_CONTROL, OLD_BINARIES
 from fault_tests.harness.recovery import back_up_hub, resume_hubs
 from fault_tests.harness.scenario import run_scenario
-from fault_tests.harness.upgrades import raise_to_rules_6
+from fault_tests.harness.upgrades import raise_to_newest_rules
 from fault_tests.harness.waiting import wait_until
 
 OLD_BINARY = OLD_BINARIES["0.3.0"]
@@ -38,7 +38,7 @@ def check_merge(root):
         back_up_hub(node, root / f"{node.name}-backup")
     for node in *hubs, tablet:
         upgrade_node(node)
-    raise_to_rules_6(hub)
+    raise_to_newest_rules(hub)
     hub.confirm_operations(build_movement("receive", 100))
     wait_until_synchronized(hubs)
     (receipt,) = lost_hub.confirm_operations(build_movement("issue", 30))

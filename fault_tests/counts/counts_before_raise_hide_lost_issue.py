@@ -10,7 +10,7 @@ import signal
 from fault_tests.harness.clocks import advance_clocks
 from fault_tests.harness.fleet import run_fleet_scenario
 from fault_tests.harness.operations import build_stock
-from fault_tests.harness.options import IS_CONTROL, OLD_BINARIES
+from fault_tests.harness.options import IS_CONTROL, NEWEST_RULES_VERSION, OLD_BINARIES
 from fault_tests.harness.scenario import check_condition
 from fault_tests.harness.upgrades import upgrade_node
 from fault_tests.harness.waiting import PLANNING_SECONDS, wait_until
@@ -18,7 +18,7 @@ from fault_tests.harness.waiting import PLANNING_SECONDS, wait_until
 
 def raise_rules(hub):
     wait_until(lambda: hub.run_command("rules", "upgrade", check=False).returncode == 0, "the raise")
-    wait_until(lambda: hub.get_json("/v1/status")["rules_version"] == 6, "rules_version 6")
+    wait_until(lambda: hub.get_json("/v1/status")["rules_version"] == NEWEST_RULES_VERSION, "the newest rules_version")
 
 
 def run_test(fleet):

@@ -17,6 +17,7 @@ OLD_BINARIES = {
         ("0.4.0", "98B94B5D"),
     ]
 }
+NEWEST_RULES_VERSION = 7
 IS_CONTROL = "--control" in sys.argv
 
 

@@ -2,7 +2,7 @@
 
 from fault_tests.harness.api import wait_until_synchronized
 from fault_tests.harness.deployment import restart_node
-from fault_tests.harness.options import BINARY, OLD_BINARIES
+from fault_tests.harness.options import BINARY, NEWEST_RULES_VERSION, OLD_BINARIES
 from fault_tests.harness.waiting import wait_until
 
 
@@ -27,10 +27,13 @@ def raise_rules(hubs):
     wait_until_synchronized(hubs)
 
 
-def raise_to_rules_6(hub):
+def raise_to_newest_rules(hub):
     wait_until(
-        lambda: hub.run_command("rules", "upgrade", check=False) and hub.get_status()["rules_version"] == 6,
-        "rules_version 6",
+        lambda: (
+            hub.run_command("rules", "upgrade", check=False)
+            and hub.get_status()["rules_version"] == NEWEST_RULES_VERSION
+        ),
+        "the newest rules_version",
     )
 
 
@@ -45,4 +48,4 @@ def upgrade_database(hub):
     restart_node(hub)
     hub.wait_until_ready()
     hub.run_command("rules", "upgrade", check=False)
-    wait_until(lambda: hub.get_status()["rules_version"] == 6, "rules version 6")
+    wait_until(lambda: hub.get_status()["rules_version"] == NEWEST_RULES_VERSION, "the newest rules_version")

@@ -433,7 +433,7 @@ class Checker:
             collections.defaultdict(list),
         )
         self.membership_history = [(0, dict(members))]
-        ledger.rules_version = 5 if self.final["options"]["upgrade_from"] else 6
+        ledger.rules_version = 5 if self.final["options"]["upgrade_from"] else 7
         self.raise_length = float("inf") if self.final["options"]["upgrade_from"] else 0
         for record in self.by_kind["rows"] + self.by_kind["tail"] + self.by_kind["members"]:
             if "lengths" in record and (record["kind"] != "rows" or record["lengths"][0] == record["lengths"][1]):

@@ -68,7 +68,7 @@ def get_client_note(operation):
 class Ledger:
     def __init__(self, members):
         self.tables, self.undo_log, self.members, self.card = collections.defaultdict(dict), [], members, []
-        self.keys, self.rules_version = {}, 6
+        self.keys, self.rules_version = {}, 7
 
     def find_site_limit(self, member):
         """Returns the sites of the last limit that binds the present key of `member`, or None if it is unlimited."""

@@ -12,7 +12,7 @@ from fault_tests.harness.aging import advance_short_periods
 from fault_tests.harness.clocks import advance_clocks
 from fault_tests.harness.fleet import run_fleet_scenario
 from fault_tests.harness.operations import build_stock
-from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.options import IS_CONTROL, NEWEST_RULES_VERSION
 from fault_tests.harness.scenario import check_condition
 from fault_tests.harness.waiting import PLANNING_SECONDS, wait_until
 
@@ -35,7 +35,9 @@ def run_test(fleet):
             hub.write_confirmed(build_stock("count", "north", "rice", 95))
         elif step == "r":
             wait_until(lambda: hub.run_command("rules", "upgrade", check=False).returncode == 0, "the raise")
-            wait_until(lambda: hub.get_json("/v1/status")["rules_version"] == 6, "rules_version 6")
+            wait_until(
+                lambda: hub.get_json("/v1/status")["rules_version"] == NEWEST_RULES_VERSION, "the newest rules_version"
+            )
         elif step == "p":
             advance_short_periods(hub, 1)
         else:

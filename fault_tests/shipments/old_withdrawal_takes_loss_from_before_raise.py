@@ -9,7 +9,7 @@ import sys
 from fault_tests.harness.aging import advance_short_periods
 from fault_tests.harness.fleet import run_fleet_scenario
 from fault_tests.harness.operations import build_stock
-from fault_tests.harness.options import IS_CONTROL, OLD_BINARIES
+from fault_tests.harness.options import IS_CONTROL, NEWEST_RULES_VERSION, OLD_BINARIES
 from fault_tests.harness.scenario import check_condition
 from fault_tests.harness.shipments import ACKNOWLEDGMENT, book_loss
 from fault_tests.harness.upgrades import upgrade_node
@@ -22,8 +22,11 @@ def run_test(fleet):
     book_loss(hub, 8)
     upgrade_node(hub)
     wait_until(
-        lambda: hub.run_command("rules", "upgrade", check=False) and hub.get_json("/v1/status")["rules_version"] == 6,
-        "rules_version 6",
+        lambda: (
+            hub.run_command("rules", "upgrade", check=False)
+            and hub.get_json("/v1/status")["rules_version"] == NEWEST_RULES_VERSION
+        ),
+        "the newest rules_version",
     )
     receipt = book_loss(hub, 5)
     hub.write_confirmed(ACKNOWLEDGMENT)

@@ -9,7 +9,7 @@ import sys
 from fault_tests.harness.aging import advance_short_periods
 from fault_tests.harness.fleet import run_fleet_scenario
 from fault_tests.harness.operations import build_stock
-from fault_tests.harness.options import OLD_BINARIES
+from fault_tests.harness.options import NEWEST_RULES_VERSION, OLD_BINARIES
 from fault_tests.harness.scenario import check_condition
 from fault_tests.harness.shipments import ACKNOWLEDGMENT, book_loss
 from fault_tests.harness.upgrades import upgrade_node
@@ -29,7 +29,9 @@ def run_test(fleet):
         else:
             upgrade_node(hub)
             wait_until(lambda: hub.run_command("rules", "upgrade", check=False).returncode == 0, "the raise")
-            wait_until(lambda: hub.get_json("/v1/status")["rules_version"] == 6, "rules_version 6")
+            wait_until(
+                lambda: hub.get_json("/v1/status")["rules_version"] == NEWEST_RULES_VERSION, "the newest rules_version"
+            )
     arguments = ["amend", receipts["a"], "--quantity", "20"] if "--amend" in sys.argv else ["reverse", receipts["a"]]
     print(hub.run_command(*arguments, check=False))
     hub.wait_for_confirmation()

@@ -19,7 +19,7 @@ import uuid
 from pathlib import Path
 
 from fault_tests.harness.cluster import Cluster, list_items_or_error
-from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.options import IS_CONTROL, NEWEST_RULES_VERSION
 from fault_tests.harness.scenario import run_scenario
 from fault_tests.harness.waiting import CONNECTION_ERRORS, wait_until
 
@@ -200,7 +200,7 @@ class Run:
 
     def compare_nodes(self):
         """Waits for equal digests on the connected nodes that support the rules, and compares their lists."""
-        is_raised = self.hub.get_status()["rules_version"] == 6
+        is_raised = self.hub.get_status()["rules_version"] == NEWEST_RULES_VERSION
         nodes = [
             node
             for node in self.cluster.nodes

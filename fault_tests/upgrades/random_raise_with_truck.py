@@ -17,9 +17,9 @@ from fault_tests.harness.deployment import (
 )
 from fault_tests.harness.node import Node
 from fault_tests.harness.operations import build_movement
-from fault_tests.harness.options import BINARY
+from fault_tests.harness.options import BINARY, NEWEST_RULES_VERSION
 from fault_tests.harness.scenario import run_scenario
-from fault_tests.harness.upgrades import raise_to_rules_6
+from fault_tests.harness.upgrades import raise_to_newest_rules
 from fault_tests.harness.waiting import poll_until
 from fault_tests.harness.workload import Workload, compare_views, list_unflagged_changes, read_view
 
@@ -55,11 +55,11 @@ def check_raise(root):
     workload.write_random(truck, ["north"], 150)
     expected = read_view(truck)
     if OPTIONS.automatic:
-        is_raised = poll_until(lambda: time.sleep(1) or hub.get_status()["rules_version"] == 6, 330)
+        is_raised = poll_until(lambda: time.sleep(1) or hub.get_status()["rules_version"] == NEWEST_RULES_VERSION, 330)
         print(hub.describe_status())
         if bool(is_raised) == OPTIONS.old_truck:
             return [f"{is_raised=} with {OPTIONS.old_truck=}"]
-    raise_to_rules_6(hub)
+    raise_to_newest_rules(hub)
     wait_for_automatic_writes(*hubs, tablet)
     truck.stop_process().binary = BINARY
     truck.set_connected(True)

@@ -414,15 +414,22 @@ impl Membership {
                 break;
             }
         }
-        let raise_counts = self.settings.rules_versions.iter().map(|&(count, _)| count);
-        let last_raise_count = raise_counts
-            .filter(|&count| count <= checkpoint_count)
-            .max();
+        // Requests have had one version since the first rules that continue the periods.
+        let mut last_raise_count = 0;
+        for &(count, version) in &self.settings.rules_versions {
+            if count > checkpoint_count {
+                break;
+            }
+            last_raise_count = count;
+            if version > last_restart_version {
+                break;
+            }
+        }
         (self
             .settings
             .periods
             .get_periods_at(rules_start, checkpoint_count))
-        .with_last_raise(last_raise_count.unwrap_or(0))
+        .with_last_raise(last_raise_count)
     }
 
     /// The starts of all periods.

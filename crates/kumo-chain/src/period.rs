@@ -103,6 +103,7 @@ impl Periods {
     }
 
     /// Records that the present rules version applies from `checkpoint_count` on, whether or not it has restarted the periods.
+    /// For the ledger, a raise from version 6 or later does not count.
     pub fn with_last_raise(mut self, checkpoint_count: u64) -> Self {
         self.last_raise_count = Some(checkpoint_count);
         self

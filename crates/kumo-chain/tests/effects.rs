@@ -260,6 +260,15 @@ fn the_periods_have_the_count_of_a_raise_that_does_not_restart_them() {
         [0, 1].map(|count| periods.follows_last_raise(count)),
         [false, true]
     );
+    // The requests of a backlog of rules version 6 keep their outcomes after the next raise.
+    let chain = confirm_requests(&chain, &[build_request(&chain, Change::SetRulesVersion(6))]).0;
+    let request = build_request(&chain, Change::SetRulesVersion(7));
+    let chain = confirm_requests(&chain, &[request]).0;
+    assert_eq!(chain.rules_version(), 7);
+    assert_eq!(
+        [0, 1].map(|count| chain.get_periods_at(2).follows_last_raise(count)),
+        [false, true]
+    );
 }
 
 #[test]

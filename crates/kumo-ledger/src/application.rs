@@ -11,22 +11,15 @@ use kumo_view::{
 use crate::migration::{EARLIER_TABLES, LAST_PERIOD_WITH_EARLIER_ROWS};
 use crate::operation::{
     Action, EARLIER_RULES_PERIOD, get_writer_period, is_known_duplicate, is_well_formed,
-    visit_operations,
+    visit_operations, visit_operations_under,
 };
 use crate::rows::{
     ConflictOrigin, DecisionRow, LossParts, ReceiptRow, StockRow, Table, TransitRow, decode_record,
 };
 use crate::rules::Executor;
-use crate::{names, tag};
-
-/// The oldest version that this crate implements, and the first with periods. Those before it are the **earlier rules**.
-pub const FIRST_PERIOD_RULES_VERSION: u32 = 5;
-/// The version of release 0.4.0, whose outcomes never change. Its raise from version 5 converts no row.
-pub const RULES_VERSION_6: u32 = 6;
-/// The newest version that this crate implements.
-pub const RULES_VERSION: u32 = RULES_VERSION_6;
-/// The version with which a new database starts, and to which a node raises an older one by itself.
-pub const DEFAULT_RULES_VERSION: u32 = RULES_VERSION;
+use crate::{
+    DEFAULT_RULES_VERSION, FIRST_PERIOD_RULES_VERSION, RULES_VERSION, RULES_VERSION_6, names, tag,
+};
 
 /// The rules of stock, shipments, reservations, tasks and key-value rows.
 #[derive(Clone, Copy, Debug, Default)]
@@ -39,12 +32,10 @@ pub fn has_earlier_rules(rows: &dyn Rows) -> bool {
 
 /// Returns the oldest version of the rules under which a client's `operation` is well formed.
 pub fn get_required_rules_version(operation: &[u8]) -> u32 {
-    match !(kumo_ledger_frozen::formats::schema::SCHEMA.is_well_formed)(operation)
-        && is_well_formed(operation)
-    {
-        true => FIRST_PERIOD_RULES_VERSION,
-        false => kumo_ledger_frozen::get_required_rules_version(operation),
-    }
+    let is_earlier = (kumo_ledger_frozen::formats::schema::SCHEMA.is_well_formed)(operation);
+    (FIRST_PERIOD_RULES_VERSION..=RULES_VERSION)
+        .find(|&version| !is_earlier && visit_operations_under(version, operation, |_| {}).is_ok())
+        .unwrap_or_else(|| kumo_ledger_frozen::get_required_rules_version(operation))
 }
 
 /// Whether `bytes` are a client's, or those of an entry that was written under an earlier version.

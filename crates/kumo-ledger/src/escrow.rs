@@ -571,7 +571,7 @@ fn write_stock_key(bytes: &mut Vec<u8>, stock: StockKey<'_>) {
 
 fn encode_operation(type_tag: u8, reservation: &str) -> Vec<u8> {
     let mut bytes = Vec::new();
-    write_integer(&mut bytes, type_tag, 0);
+    tag::write_type(&mut bytes, type_tag, 0);
     write_bytes(&mut bytes, tag::RESERVATION, reservation.as_bytes());
     bytes
 }

@@ -33,12 +33,10 @@ mod rules;
 mod shipment_code;
 pub mod tag;
 mod trial;
+mod versions;
 mod view_hash;
 
-pub use application::{
-    DEFAULT_RULES_VERSION, FIRST_PERIOD_RULES_VERSION, Ledger, RULES_VERSION, RULES_VERSION_6,
-    get_required_rules_version, has_earlier_rules,
-};
+pub use application::{Ledger, get_required_rules_version, has_earlier_rules};
 pub use json::{
     build_operation_schema, format_operation, parse_operation, parse_operation_into,
     parse_recorded_operation, write_operation_json,
@@ -50,6 +48,10 @@ pub use outdated::list_outdated_writers;
 pub use rules::{Executor, StockEffect};
 pub use shipment_code::ShipmentCodeGenerator;
 pub use trial::{find_privileged_operation, precheck_policy};
+pub use versions::{
+    Addition, DEFAULT_RULES_VERSION, FIRST_PERIOD_RULES_VERSION, RULES_VERSION, RULES_VERSION_6,
+    RULES_VERSION_7,
+};
 pub use view_hash::{format_order_hash, format_view_hash};
 
 /// The largest row of the lines that are in transit under one name.

@@ -107,6 +107,9 @@ pub fn clean_operation(
                 ..Scope::default()
             };
         }
+        if let (tag::TYPE, Value::Bytes(&[type_tag])) = (field_tag, value) {
+            scope.type_tag = type_tag;
+        }
         match (get_name((field_tag, value)), value) {
             (Some(name), _) => {
                 let mut resolved = clean_field(field_tag, name);

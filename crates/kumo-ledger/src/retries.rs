@@ -4,7 +4,7 @@ use kumo_ledger_frozen::formats::Prefix;
 use serde_json::Value;
 
 use crate::FIRST_PERIOD_RULES_VERSION;
-use crate::operation::{Action, MovementKind, visit_operations};
+use crate::operation::{Action, MovementKind, visit_operations_under};
 
 /// The first version of the rules that records idempotency keys in its operations.
 const FIRST_VERSION_WITH_REQUESTS: u32 = 3;
@@ -17,7 +17,7 @@ pub(crate) fn tolerates_duplicate(bytes: &[u8], rules_version: u32) -> bool {
             && Prefix::split_entry(bytes).is_ok_and(|(prefix, ..)| prefix.request.is_some());
     }
     let mut is_tolerated = true;
-    let result = visit_operations(bytes, |operation| {
+    let result = visit_operations_under(rules_version, bytes, |operation| {
         is_tolerated &= match &operation.action {
             Action::Move(movement) => !matches!(movement.kind, MovementKind::AcknowledgeLoss(..)),
             Action::EndHandoff(_) | Action::Count(_) | Action::Decide(_) => true,

@@ -24,6 +24,10 @@ pub const CLOCK_VERIFY: u8 = 0x22;
 pub const ESCROW_TRANSFER: u8 = 0x23;
 pub const LAST_TYPE: u8 = ESCROW_TRANSFER;
 
+// Every integer tag is in use, so further types are **extended**. They take the numbers from `FIRST_EXTENDED_TYPE` on, and
+// `write_type` encodes them.
+pub use kumo_schema::{EXTENDED_TYPE, FIRST_EXTENDED_TYPE, TYPE, write_type};
+
 // Integers that a client sets.
 pub const OCCURRED_AT: u8 = 0x24;
 pub const DATE: u8 = OCCURRED_AT;

@@ -83,9 +83,14 @@ impl<'a> Formatter<'a> {
     }
 
     fn write_operation(&mut self) -> Option<()> {
-        let operation_type =
-            (self.schema.types.iter()).find(|candidate| self.has_next(candidate.tag))?;
+        let mut type_tag = *self.input.first()?;
         let period = self.read_integer()?.checked_sub(1);
+        if let (crate::EXTENDED_TYPE, [crate::TYPE, 1, number, rest @ ..]) = (type_tag, self.input)
+        {
+            (type_tag, self.input) = (*number, rest);
+        }
+        let operation_type =
+            (self.schema.types.iter()).find(|candidate| candidate.tag == type_tag)?;
         self.write_name(b'{', "type");
         self.write_value(operation_type.name)?;
         self.write_members(operation_type.fields, b',')?;

@@ -17,7 +17,10 @@ use unicode_normalization::{IsNormalized, UnicodeNormalization, is_nfc_quick};
 
 pub use format::{format_date, format_value};
 pub use parse::{Members, ParseError};
-pub use schema::{Field, Kind, MemberCheck, OperationType, Presence, Schema};
+pub use schema::{
+    EXTENDED_TYPE, FIRST_EXTENDED_TYPE, Field, Kind, MemberCheck, OperationType, Presence, Schema,
+    TYPE, write_type,
+};
 
 /// Returns `name` in Unicode normalization form C.
 pub fn normalize_name(name: &str) -> Cow<'_, str> {

@@ -155,7 +155,7 @@ impl Encoder<'_> {
             None => 0,
         };
         self.output.extend(prefix.iter().filter(|_| !is_nested));
-        write_integer(self.output, operation_type.tag, type_value);
+        crate::write_type(self.output, operation_type.tag, type_value);
         self.encode_fields(members, operation_type.fields)?;
         self.output.extend(suffix.iter().filter(|_| !is_nested));
         Ok(())

@@ -1,5 +1,7 @@
 //! Describes the JSON members of each operation type, in the order of their bytes.
 
+use kumo_log::field::{write_bytes, write_integer};
+
 use crate::{Members, ParseError};
 
 pub(crate) const MAX_INTEGER: i64 = crate::limits::MAX_QUANTITY as i64;
@@ -7,6 +9,23 @@ pub(crate) const BATCH_TYPE: &str = "batch";
 /// Shows the value of an entry's type field minus 1, unless that value is 0.
 pub(crate) const PERIOD_MEMBER: &str = "observed_period";
 pub(crate) const SECONDS_PER_DAY: i64 = 86_400;
+
+/// A type with this or a greater number starts with a field of the tag [`EXTENDED_TYPE`], and then one of the tag [`TYPE`].
+pub const FIRST_EXTENDED_TYPE: u8 = 0x80;
+/// It is also the tag of a type, none of whose operations continues with [`TYPE`].
+pub const EXTENDED_TYPE: u8 = 0x1f;
+/// Its value is one byte, the number of an extended type.
+pub const TYPE: u8 = 0x55;
+
+/// Appends the start of an operation of the type `type_tag`, whose first field has `value`.
+#[inline]
+pub fn write_type(output: &mut Vec<u8>, type_tag: u8, value: u64) {
+    if type_tag < FIRST_EXTENDED_TYPE {
+        return write_integer(output, type_tag, value);
+    }
+    write_integer(output, EXTENDED_TYPE, value);
+    write_bytes(output, TYPE, &[type_tag]);
+}
 
 /// The operations of one version of the rules.
 pub struct Schema {
@@ -27,7 +46,7 @@ pub type MemberCheck = fn(&mut Members<'_>, bool) -> Result<(), ParseError>;
 pub struct OperationType {
     /// The value of `type`.
     pub name: &'static str,
-    /// The tag of the first field.
+    /// The tag of the first field, or a number from [`FIRST_EXTENDED_TYPE`] on.
     pub tag: u8,
     /// The other fields.
     pub fields: &'static [Field],

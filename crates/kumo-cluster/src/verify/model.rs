@@ -101,7 +101,9 @@ impl Model {
         changes
             .into_iter()
             .for_each(|change| self.apply_change(change));
-        if self.rules_version != previous.rules_version {
+        if self.rules_version != previous.rules_version
+            && previous.rules_version < kumo_ledger::RULES_VERSION_6
+        {
             self.last_raise_count = self.checkpoint_count;
         }
         self.periods = Periods::from_starts(self.period_starts.iter().copied())

@@ -16,7 +16,7 @@ import { chromium } from "playwright-core";
 
 const BINARY = process.env.KUMO_BINARY ?? fileURLToPath(new URL("../../../../target/debug/kumo", import.meta.url));
 const TIMEOUT_MS = Number(process.env.TEST_TIMEOUT_MS ?? 60_000);
-export const RULES_VERSION = Number(process.env.KUMO_TEST_RULES_VERSION ?? 6);
+export const RULES_VERSION = Number(process.env.KUMO_TEST_RULES_VERSION ?? 7);
 const KEYSTROKE_INTERVAL_MS = 120;
 const DOUBLE_TAP_INTERVAL_MS = 150;
 const MAX_SHORT_TIMEOUT_MS = 2000;

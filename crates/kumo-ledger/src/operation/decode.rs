@@ -14,8 +14,8 @@ use super::{
 };
 use crate::rows::{EscrowRow, ItemRow, SiteRow, TransitLine};
 use crate::{
-    MAX_CLOCK_BYTES, MAX_LIST_LENGTH, MAX_NAME_BYTES, MAX_QUANTITY, MAX_TEXT_BYTES, MAX_TIME,
-    SECONDS_PER_DAY, tag,
+    Addition, MAX_CLOCK_BYTES, MAX_LIST_LENGTH, MAX_NAME_BYTES, MAX_QUANTITY, MAX_TEXT_BYTES,
+    MAX_TIME, RULES_VERSION, SECONDS_PER_DAY, tag,
 };
 
 /// Returns the period in which the entry `bytes` was written. The value of its type field is that plus 1.
@@ -45,29 +45,40 @@ pub fn decode_operations(bytes: &[u8]) -> Result<Vec<Operation<'_>>, Malformed> 
 /// Calls `visit` with the operation in `bytes`, or with each operation of a batch up to a malformed one.
 pub fn visit_operations<'a>(
     bytes: &'a [u8],
+    visit: impl FnMut(&Operation<'a>),
+) -> Result<(), Malformed> {
+    visit_operations_under(RULES_VERSION, bytes, visit)
+}
+
+/// Like [`visit_operations`], but any type or field that `rules_version` lacks is malformed.
+pub(crate) fn visit_operations_under<'a>(
+    rules_version: u32,
+    bytes: &'a [u8],
     mut visit: impl FnMut(&Operation<'a>),
 ) -> Result<(), Malformed> {
     // The decoder is inlined, so callers off the critical path share one instance of it.
     #[inline(never)]
     fn visit_dynamically<'a>(
+        rules_version: u32,
         bytes: &'a [u8],
         visit: &mut dyn FnMut(&Operation<'a>),
     ) -> Result<(), Malformed> {
-        visit_entry::<true>(bytes, visit).map(drop)
+        visit_entry::<true>(rules_version, bytes, visit).map(drop)
     }
-    visit_dynamically(bytes, &mut visit)
+    visit_dynamically(rules_version, bytes, &mut visit)
 }
 
-/// Like [`visit_operations`]. Returns the fields between the type of a batch and its operations, or none for any other
+/// Like [`visit_operations_under`]. Returns the fields between the type of a batch and its operations, or none for any other
 /// entry. Without `CHECK_TEXT`, names and values are not checked to be UTF-8 and JSON.
 #[inline(always)]
 pub(crate) fn visit_entry<'a, const CHECK_TEXT: bool>(
+    rules_version: u32,
     bytes: &'a [u8],
     mut visit: impl FnMut(&Operation<'a>),
 ) -> Result<&'a [u8], Malformed> {
     let has_earlier_format = get_writer_period(bytes) == EARLIER_RULES_PERIOD;
     let (mut prefix, input) = Prefix::split_entry(bytes)?;
-    let mut decoder = Decoder::<CHECK_TEXT>(FieldReader { input });
+    let mut decoder = Decoder::<CHECK_TEXT>(FieldReader { input }, rules_version);
     let mut max_type_value = if has_earlier_format { 0 } else { MAX_QUANTITY };
     let (mut operation_count, mut batch_fields) = (1, &[][..]);
     if decoder.has_next(tag::BATCH) {
@@ -104,9 +115,12 @@ impl Operation<'_> {
             Action::Move(_) | Action::EndHandoff(_) | Action::SetPolicy(Policy::SetItem { .. })
         ) && self.fields.len() > self.client_length
         {
-            let mut decoder = Decoder::<false>(FieldReader {
-                input: &self.fields[..self.client_length],
-            });
+            let mut decoder = Decoder::<false>(
+                FieldReader {
+                    input: &self.fields[..self.client_length],
+                },
+                RULES_VERSION,
+            );
             self.action = decoder.read_action(self.type_tag).unwrap_or(self.action);
         }
         self.observed = Observed {
@@ -153,7 +167,8 @@ pub(super) fn read_lot<'a, const CHECK_TEXT: bool>(
     }
 }
 
-struct Decoder<'a, const CHECK_TEXT: bool>(FieldReader<'a, CHECK_TEXT>);
+/// Reads the types and fields that its version of the rules has.
+struct Decoder<'a, const CHECK_TEXT: bool>(FieldReader<'a, CHECK_TEXT>, u32);
 
 impl<'a, const CHECK_TEXT: bool> Deref for Decoder<'a, CHECK_TEXT> {
     type Target = FieldReader<'a, CHECK_TEXT>;
@@ -175,8 +190,11 @@ impl<'a, const CHECK_TEXT: bool> Decoder<'a, CHECK_TEXT> {
     /// Until [`Self::read_remaining_fields`], the result's `fields` extend to the end of the input.
     #[inline(always)]
     fn read_client_fields(&mut self, max_type_value: u64) -> Result<Operation<'a>, Malformed> {
-        let type_tag = *self.input.first().ok_or(Malformed)?;
+        let mut type_tag = *self.input.first().ok_or(Malformed)?;
         self.read_integer(type_tag, 0, max_type_value)?;
+        if type_tag >= tag::EXTENDED_TYPE {
+            type_tag = self.read_extended_type(type_tag)?;
+        }
         let fields = self.input;
         Ok(Operation {
             type_tag,
@@ -187,6 +205,26 @@ impl<'a, const CHECK_TEXT: bool> Decoder<'a, CHECK_TEXT> {
             fields,
             client_length: fields.len() - self.input.len(),
         })
+    }
+
+    /// Returns the type of an operation whose first field has `first_tag`.
+    #[cold]
+    fn read_extended_type(&mut self, first_tag: u8) -> Result<u8, Malformed> {
+        if first_tag == tag::EXTENDED_TYPE && self.has_added(Addition::ExtendedTypes, tag::TYPE) {
+            return match *self.read_string(tag::TYPE)? {
+                [type_tag @ tag::FIRST_EXTENDED_TYPE..=u8::MAX] => Ok(type_tag),
+                _ => Err(Malformed),
+            };
+        }
+        (first_tag <= tag::LAST_TYPE)
+            .then_some(first_tag)
+            .ok_or(Malformed)
+    }
+
+    /// Whether the next field has `tag`, and the rules have the `addition` that defines it there.
+    #[inline(always)]
+    fn has_added(&self, addition: Addition, tag: u8) -> bool {
+        self.has_next(tag) && addition.is_in(self.1)
     }
 
     /// Reads the recorded fields, the note and the operator. Returns whether an earlier version recorded a shortage.

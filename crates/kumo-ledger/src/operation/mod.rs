@@ -10,8 +10,8 @@ use kumo_log::EntryId;
 use kumo_view::Reason;
 
 pub use self::amendment::{Amendment, TargetLine};
-pub(crate) use self::decode::visit_entry;
 pub use self::decode::{decode_operations, get_writer_period, is_well_formed, visit_operations};
+pub(crate) use self::decode::{visit_entry, visit_operations_under};
 pub use self::movement::{
     HandoffEnd, Line, Lines, Movement, MovementKind, MovementOptions, ObservedCounts,
     ObservedReceipts, Posting, Shipment,
@@ -29,7 +29,7 @@ pub(crate) fn is_known_duplicate(bytes: &[u8], reason: Reason, rules_version: u3
     let mut is_marked = false;
     rules_version >= crate::RULES_VERSION_6
         && matches!(reason, Reason::DUPLICATE | Reason::REVOKED_DUPLICATE)
-        && visit_operations(bytes, |operation| {
+        && visit_operations_under(rules_version, bytes, |operation| {
             is_marked |= (operation.observed.recount_causes).contains(RecountCauses::POSSIBLE_RETRY)
         })
         .is_ok()
@@ -237,8 +237,16 @@ pub struct Target<'a> {
 impl<'a> Target<'a> {
     /// Decodes an entry's `bytes`. Malformed ones have no operations.
     pub fn from_entry(bytes: &'a [u8]) -> Self {
-        let mut operations = decode_operations(bytes).unwrap_or_default();
-        operations.retain(Operation::reports_goods);
+        Self::from_entry_under(crate::RULES_VERSION, bytes)
+    }
+
+    /// Like [`Self::from_entry`], but any type or field that `rules_version` lacks is malformed.
+    pub(crate) fn from_entry_under(rules_version: u32, bytes: &'a [u8]) -> Self {
+        let mut operations = Vec::new();
+        let result = visit_operations_under(rules_version, bytes, |operation| {
+            operations.extend(operation.reports_goods().then(|| operation.clone()))
+        });
+        operations.retain(|_| result.is_ok());
         Self {
             operations,
             writer_period: get_writer_period(bytes),

@@ -248,7 +248,7 @@ impl<'a> Operation<'a> {
 
     /// Appends the operation to `output`, with the client's fields as they were and the recorded ones as they are now.
     pub(crate) fn encode(&self, type_value: u64, output: &mut Vec<u8>) {
-        write_integer(output, self.type_tag, type_value);
+        tag::write_type(output, self.type_tag, type_value);
         output.extend_from_slice(&self.fields[..self.client_length]);
         let mut facts = frozen::Observed::default();
         match (self.observed.client_instance, self.observed.instance) {
@@ -322,7 +322,7 @@ impl Target<'_> {
     pub(crate) fn encode(&self, output: &mut Vec<u8>) {
         write_integer(output, tag::LIST_LENGTH, self.operations.len() as u64);
         for operation in &self.operations {
-            write_integer(output, operation.type_tag, 0);
+            tag::write_type(output, operation.type_tag, 0);
             output.extend_from_slice(operation.fields);
         }
         write_integer(output, tag::PERIOD, encode_zigzag(self.writer_period));

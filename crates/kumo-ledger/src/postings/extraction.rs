@@ -526,7 +526,7 @@ pub(crate) fn read_batch_annotations(bytes: &[u8]) -> [Option<&[u8]>; 2] {
     {
         return [None; 2];
     }
-    let fields = visit_entry::<false>(bytes, |_| {}).unwrap_or_default();
+    let fields = visit_entry::<false>(crate::RULES_VERSION, bytes, |_| {}).unwrap_or_default();
     [tag::NOTE, tag::OPERATOR].map(|expected_tag| {
         crate::names::iter_fields(fields).find_map(|field| match field {
             (tag, Value::Bytes(text)) if tag == expected_tag => Some(text),

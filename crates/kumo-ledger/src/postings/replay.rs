@@ -21,7 +21,7 @@ use super::run::{Run, RunWriter, convert_io_error};
 use super::{
     Header, ItemReader, Posting, PostingFlags, PostingIndex, Section, Source, get_item_key,
 };
-use crate::operation::{Action, Operation, is_known_duplicate, visit_operations};
+use crate::operation::{Action, Operation, is_known_duplicate, visit_operations_under};
 use crate::rows::{StockRow, Table, decode_key};
 use crate::{Executor, Ledger, StockEffect, tag};
 
@@ -180,7 +180,7 @@ impl<'a> Replay<'a> {
         }
         let mut operations = std::mem::take(&mut self.operations);
         operations.clear();
-        if visit_operations(entry.operation, |operation| {
+        if visit_operations_under(entry.rules_version, entry.operation, |operation| {
             operations.push(operation.clone())
         })
         .is_err()

@@ -36,9 +36,9 @@ pub(crate) fn prepare_entry(
     view: WriterView<'_>,
 ) -> Result<Preparation, ViewError> {
     let mut operations = Vec::with_capacity(1);
-    let Ok(batch_fields) =
-        visit_entry::<true>(bytes, |operation| operations.push(operation.clone()))
-    else {
+    let Ok(batch_fields) = visit_entry::<true>(context.rules_version(), bytes, |operation| {
+        operations.push(operation.clone())
+    }) else {
         return Ok(Preparation::default());
     };
     let mut preparer = Preparer {

@@ -105,7 +105,8 @@ impl Executor<'_> {
             &decision.target,
         ) {
             (Some(conflict), _) => {
-                let target = Target::from_entry(conflict.operation);
+                let target =
+                    Target::from_entry_under(self.context.rules_version(), conflict.operation);
                 if !self.is_rejected() {
                     self.transaction.delete(conflict_slot);
                     if self.has_rules_6() {

@@ -21,6 +21,7 @@ pub(super) fn declares_large_rows(bytes: &[u8]) -> bool {
 pub(crate) fn declare_keys(bytes: &[u8], keys: &mut KeyList) {
     // Execution rejects a malformed entry.
     let _ = visit_entry::<false>(
+        crate::RULES_VERSION,
         bytes,
         #[inline(always)]
         |operation| declare_operation_keys(operation, declares_large_rows(bytes), keys),

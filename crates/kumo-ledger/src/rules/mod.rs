@@ -30,7 +30,7 @@ pub(crate) use self::keys::declare_keys;
 pub(crate) use self::transit::compute_digests;
 use crate::MAX_NAMED_VALUE_BYTES;
 use crate::operation::{
-    Action, EARLIER_RULES_PERIOD, Operation, get_writer_period, visit_entry, visit_operations,
+    Action, EARLIER_RULES_PERIOD, Operation, get_writer_period, visit_entry, visit_operations_under,
 };
 use crate::reason::{NOT_FOUND, OVERFLOW};
 use crate::rows::{
@@ -186,6 +186,7 @@ impl<'a> Executor<'a> {
         }
         let mut is_escrowed = true;
         visit_entry::<true>(
+            self.context.rules_version(),
             self.bytes,
             #[inline(always)]
             |operation| {
@@ -205,34 +206,35 @@ impl<'a> Executor<'a> {
         let (mut has_goods, mut can_conflict) =
             (false, is_applied_by_writer && reason != Reason::DUPLICATE);
         let is_earlier = self.writer_period.period == EARLIER_RULES_PERIOD;
-        let result = visit_operations(self.bytes, |operation| {
-            has_goods |= operation.reports_goods();
-            can_conflict &= match &operation.action {
-                // No row is flagged for such a decision, so it must be listed.
-                Action::Decide(decision) => {
-                    is_earlier && reason == NOT_FOUND && !self.has_earlier_target(decision.id)
-                }
-                Action::Reconcile { .. } | Action::TransferEscrow { .. } | Action::VerifyClock => {
-                    false
-                }
-                // The escrow owner's node writes these again by itself.
-                Action::Reserve {
-                    reservation,
-                    stock,
-                    holder,
-                    ..
-                } => !self.is_share(reservation, *holder, *stock),
-                Action::SetPolicy(_) if self.is_statement(operation) => false,
-                // An invitation's limit is rejected only if its join has failed.
-                Action::SetPolicy(crate::operation::Policy::SetMemberSites { .. }) => {
-                    !self.has_rules_6() || operation.observed.counter.is_none()
-                }
-                Action::ReleaseReservation(_) => {
-                    operation.note != Some(crate::escrow::RELEASE_NOTE)
-                }
-                _ => true,
-            };
-        });
+        let result =
+            visit_operations_under(self.context.rules_version(), self.bytes, |operation| {
+                has_goods |= operation.reports_goods();
+                can_conflict &= match &operation.action {
+                    // No row is flagged for such a decision, so it must be listed.
+                    Action::Decide(decision) => {
+                        is_earlier && reason == NOT_FOUND && !self.has_earlier_target(decision.id)
+                    }
+                    Action::Reconcile { .. }
+                    | Action::TransferEscrow { .. }
+                    | Action::VerifyClock => false,
+                    // The escrow owner's node writes these again by itself.
+                    Action::Reserve {
+                        reservation,
+                        stock,
+                        holder,
+                        ..
+                    } => !self.is_share(reservation, *holder, *stock),
+                    Action::SetPolicy(_) if self.is_statement(operation) => false,
+                    // An invitation's limit is rejected only if its join has failed.
+                    Action::SetPolicy(crate::operation::Policy::SetMemberSites { .. }) => {
+                        !self.has_rules_6() || operation.observed.counter.is_none()
+                    }
+                    Action::ReleaseReservation(_) => {
+                        operation.note != Some(crate::escrow::RELEASE_NOTE)
+                    }
+                    _ => true,
+                };
+            });
         if result.is_err() {
             // The placeholder of a destroyed entry. A writer that had the entry may have decided it.
             if reason == Reason::WAIVED && !can_conflict && self.has_rules_6() {
@@ -249,7 +251,7 @@ impl<'a> Executor<'a> {
             RecountCauses::REJECTED_ENTRY,
             !can_conflict && reason != Reason::DUPLICATE,
         );
-        let _ = visit_operations(self.bytes, |operation| {
+        let _ = visit_operations_under(self.context.rules_version(), self.bytes, |operation| {
             self.execute_operation(operation);
             if can_conflict {
                 self.post_rejected_dispatch(operation, 1);
@@ -420,6 +422,12 @@ impl<'a> Executor<'a> {
     #[inline(always)]
     pub(crate) fn has_rules_6(&self) -> bool {
         self.context.rules_version() >= crate::RULES_VERSION_6
+    }
+
+    /// Whether the rules at the entry's position have `addition`.
+    #[inline(always)]
+    pub fn has(&self, addition: crate::Addition) -> bool {
+        addition.is_in(self.context.rules_version())
     }
 
     /// The writer's member name.
