@@ -13,8 +13,10 @@ use tokio::{
     io::{AsyncBufRead, AsyncWrite, AsyncWriteExt},
     time::Instant,
 };
+use tokio_rustls::TlsStream;
 
 use crate::{
+    multipath::message::{KEY_LABEL, SubflowKey},
     quic::{BULK_STREAM, CONTROL_STREAM, QuicSession, QuicStreams},
     tls::{Protocol, Session},
 };
@@ -30,6 +32,25 @@ pub(crate) struct Established {
     pub local_ip: Option<IpAddr>,
     pub remote_address: SocketAddr,
     pub handshake_time: Duration,
+}
+
+impl Established {
+    /// The key of the link's subflows, if the peer's release has those.
+    pub fn export_subflow_key(&self, is_dialer: bool) -> Option<SubflowKey> {
+        let secret = match &self.carrier {
+            _ if self.protocol != Protocol::Link => return None,
+            Carrier::Tcp(session) => match &*session.stream {
+                TlsStream::Client(stream) => (stream.get_ref().1)
+                    .export_keying_material([0; 32], KEY_LABEL, None)
+                    .ok()?,
+                TlsStream::Server(stream) => (stream.get_ref().1)
+                    .export_keying_material([0; 32], KEY_LABEL, None)
+                    .ok()?,
+            },
+            Carrier::Quic(streams) => streams.export_secret(KEY_LABEL)?,
+        };
+        Some(SubflowKey::new(&secret, is_dialer))
+    }
 }
 
 impl From<Session> for Established {

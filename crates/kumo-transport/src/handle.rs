@@ -123,7 +123,10 @@ impl Transport {
         let on_event = Box::new(on_event);
         let (enrolment_requests, enrolment_receiver) = mpsc::channel(MAX_QUEUED_ENROLMENTS);
         let tls = Tls::new(&config.keypair, &config.database, Protocol::Link);
+        let subflow_tls = Tls::new(&config.keypair, &config.database, Protocol::Subflow);
+        let subflow_quic = Quic::new(&subflow_tls, &config.keypair, statistics.bytes.clone());
         let connector = Connector {
+            subflow_handshakes: Arc::new((subflow_tls, subflow_quic)),
             quic: Quic::new(&tls, &config.keypair, statistics.bytes.clone()),
             tls,
             race: Arc::default(),
@@ -184,6 +187,11 @@ impl Transport {
     /// While `is_suspended` is set, the transport has no links, so that peers use other nodes.
     pub fn set_suspended(&self, is_suspended: bool) {
         self.submit(Input::SetSuspended(is_suspended));
+    }
+
+    /// While `is_metered` is set, this node's uplink carries no probes of its rate, and no data of another uplink.
+    pub fn set_metered(&self, is_metered: bool) {
+        self.submit(Input::SetMetered(is_metered));
     }
 
     /// While `is_blocked` is set, peers prefer other routes, as if the disk were full. The links stay open.

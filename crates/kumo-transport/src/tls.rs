@@ -58,6 +58,10 @@ pub(crate) struct Tls {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Protocol {
     Link,
+    /// A link to release 0.4.0, which has no subflows and no uplinks channel.
+    SingleConnectionLink,
+    /// A further connection of a link.
+    Subflow,
     /// Redeems an invitation.
     Enrolment,
     /// An older link protocol. The handshake only identifies the key that needs an upgrade, and nothing follows it.
@@ -65,14 +69,20 @@ pub(crate) enum Protocol {
 }
 
 /// The ALPN names that a listener accepts, before the database's tag.
-const PROTOCOL_NAMES: [(&str, Protocol); 4] = [
-    ("kumo/3/", Protocol::Link),
+const PROTOCOL_NAMES: [(&str, Protocol); 6] = [
+    ("kumo/4/", Protocol::Link),
+    ("kumo/3/", Protocol::SingleConnectionLink),
+    ("kumo-subflow/1/", Protocol::Subflow),
     ("kumo-enrol/2/", Protocol::Enrolment),
     ("kumo/2/", Protocol::OutdatedLink),
     ("kumo/1/", Protocol::OutdatedLink),
 ];
 
 impl Protocol {
+    pub fn is_link(self) -> bool {
+        matches!(self, Self::Link | Self::SingleConnectionLink)
+    }
+
     /// Parses the ALPN name of a completed handshake.
     pub fn parse(negotiated: Option<&[u8]>) -> io::Result<Self> {
         let negotiated = negotiated.unwrap_or_default();
@@ -90,7 +100,8 @@ pub(crate) fn compute_database_tag(database: &DatabaseId) -> String {
 }
 
 impl Tls {
-    /// Creates handshakes that authenticate as `keypair`. Outgoing connections offer only the protocol `offered`.
+    /// Creates handshakes that authenticate as `keypair`. Outgoing connections offer only the protocol `offered`,
+    /// or each protocol of a link.
     ///
     /// The ALPN names include the tag of `database`, so a peer of another database or version is
     /// refused before it learns this node's key. A client that offers no name is refused after the
@@ -122,9 +133,9 @@ impl Tls {
             .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(
                 key.clone(),
             )));
-        let offered_names = PROTOCOL_NAMES
-            .iter()
-            .filter(|(_, protocol)| *protocol == offered);
+        let offered_names = PROTOCOL_NAMES.iter().filter(|(_, protocol)| {
+            *protocol == offered || (protocol.is_link() && offered.is_link())
+        });
         client.alpn_protocols = offered_names.map(format_name).collect();
         client.resumption = Resumption::disabled();
 
@@ -279,17 +290,19 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_link_protocol_3_is_offered_and_opens_a_link() {
+    fn only_link_protocols_4_and_3_are_offered_and_open_a_link() {
         let tls = Tls::new(
             &Keypair::from_seed([1; 32]),
             &DatabaseId([0; 32]),
             Protocol::Link,
         );
         let offered = &tls.connector.config().alpn_protocols;
-        assert!(matches!(&offered[..], [name] if name.starts_with(b"kumo/3/")));
+        assert!(
+            matches!(&offered[..], [new, old] if new.starts_with(b"kumo/4/") && old.starts_with(b"kumo/3/"))
+        );
         for name in &tls.acceptor.config().alpn_protocols {
             assert_eq!(
-                Protocol::parse(Some(name)).unwrap() == Protocol::Link,
+                Protocol::parse(Some(name)).unwrap().is_link(),
                 offered.contains(name)
             );
         }

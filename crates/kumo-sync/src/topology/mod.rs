@@ -13,6 +13,7 @@ mod dialer;
 mod link;
 mod link_table;
 mod neighbors;
+mod preferences;
 mod probe_budget;
 mod route;
 mod search;
@@ -36,6 +37,7 @@ pub use targets::AddressSource;
 
 use dialer::{Dialer, Purpose};
 use link_table::LinkTable;
+use preferences::Preferences;
 use probe_budget::ProbeBudget;
 use route::{Hop, Route, abbreviate_key};
 use search::Search;
@@ -94,6 +96,7 @@ pub struct Topology {
     /// The hubs' addresses, most preferred first. `None` after a change to `targets`.
     hubs: Option<Vec<Address>>,
     dialer: Dialer,
+    preferences: Preferences,
     probe_budget: ProbeBudget,
     search: Search,
     stalled_peers: StalledPeers,
@@ -108,7 +111,7 @@ impl Topology {
             key,
             site,
             address: None,
-            is_bootstrapping: members.is_bootstrapping,
+            yields_uplink: members.is_bootstrapping,
         };
         Self {
             route: Route::start_group(node.clone()),
@@ -125,6 +128,7 @@ impl Topology {
             targets: Targets::new(key, site),
             hubs: None,
             dialer: Dialer::default(),
+            preferences: Preferences::default(),
             probe_budget: ProbeBudget::default(),
             search: Search::default(),
             stalled_peers: StalledPeers::default(),
@@ -155,8 +159,8 @@ impl Topology {
     /// Replaces the members and confirmers.
     pub fn set_members(&mut self, members: MemberSet) {
         if members != self.members {
-            self.node.is_bootstrapping = members.is_bootstrapping;
             self.members = members;
+            self.set_yielded_at(self.preferences.yielded_at);
             self.update_site();
             self.targets.reclassify(&self.members);
             self.targets.forget_results(DialResult::Unrecognized);
@@ -367,6 +371,7 @@ impl Topology {
         while self.deadline.is_some_and(|deadline| deadline <= now) {
             self.deadline = None;
             self.stalled_peers.remove_expired(now);
+            self.remove_expired_hub_rates(now);
             self.select_route(now);
             let upstream_peer = self
                 .upstream
@@ -497,7 +502,7 @@ impl Topology {
     }
 
     fn select_device_route(&self, now: Duration) -> (Option<LinkId>, Route) {
-        let is_relay = self.is_relay();
+        let is_relay = self.is_relay() || self.is_taking_over(now);
         let excluded_links = self.list_excluded_links();
         let candidates = self.links.iter().filter_map(|(link, state)| {
             if excluded_links.contains(&link)
@@ -523,7 +528,12 @@ impl Topology {
             let rebalanced_at = Reverse(is_rebalance.then_some(state.connected_at));
             let is_current = self.upstream == Some(link);
             let is_late = state.is_late(now);
-            Some(((rank, is_late, rebalanced_at, !is_current), link, route))
+            let is_slow = self.is_slow_hub(&state.peer);
+            Some((
+                (rank, is_late, is_slow, rebalanced_at, !is_current),
+                link,
+                route,
+            ))
         });
         match candidates.min_by_key(|(order, ..)| *order) {
             Some((_, link, route)) => (Some(link), route.extend(self.node.clone())),
@@ -546,7 +556,7 @@ impl Topology {
             key: state.peer,
             site: self.targets.by_address.get(address)?.site?,
             address: None,
-            is_bootstrapping: false,
+            yields_uplink: false,
         };
         Some(Route {
             group: Group::Majority,

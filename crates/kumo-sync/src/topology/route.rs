@@ -33,7 +33,8 @@ pub(super) struct Hop {
     pub key: PublicKey,
     pub site: SiteId,
     pub address: Option<Address>,
-    pub is_bootstrapping: bool,
+    /// Whether it leaves its site's uplink to any other relay: it is bootstrapping, or its own uplink is much slower.
+    pub yields_uplink: bool,
 }
 
 /// Identifies a set of nodes that are known to be connected. A smaller value is a better group.
@@ -79,7 +80,7 @@ pub(super) struct Rank {
     relay_index: usize,
     /// Set if the route would make the device a relay, which it becomes only for a real gain.
     is_new_relay: bool,
-    /// Of two relays that meet, one that is not bootstrapping keeps its uplink, or else the one with
+    /// Of two relays that meet, one that does not yield keeps its uplink, or else the one with
     /// the smaller key.
     relay_order: Option<(bool, PublicKey)>,
     path_length: usize,
@@ -166,7 +167,7 @@ impl Route {
                 Some(index) => Some(&self.path[index]),
                 None => Some(node),
             }
-            .map(|relay| (relay.is_bootstrapping, relay.key)),
+            .map(|relay| (relay.yields_uplink, relay.key)),
             path_length: self.path.len(),
         })
     }

@@ -153,8 +153,9 @@ impl Topology {
     }
 
     pub(super) fn update_dials(&mut self, now: Duration) {
-        self.hubs
-            .get_or_insert_with(|| self.targets.list_hubs(self.node.site));
+        if self.hubs.is_none() {
+            self.hubs = Some(self.list_preferred_hubs());
+        }
         let shortcut = self.find_shortcut(now);
         let mut purposes = self.list_purposes();
         if let Some(time) = self
@@ -267,6 +268,12 @@ impl Topology {
     fn find_shortcut(&mut self, now: Duration) -> Option<Address> {
         if self.is_sharing_uplink() {
             return None;
+        }
+        if let Some(address) = self
+            .find_takeover_address(now)
+            .or_else(|| self.find_faster_hub())
+        {
+            return Some(address);
         }
         let upstream_index = self.route.path.len().checked_sub(2)?;
         if self.route.has_hub_uplink() {

@@ -102,6 +102,11 @@ impl Target {
         self.last_result_at + backoff.compute_delay(self.attempt_count.saturating_sub(1))
     }
 
+    /// The dials in a row that led to no used link.
+    pub fn count_unused_dials(&self) -> u32 {
+        self.attempt_count * u32::from(self.last_result != Some(DialResult::Ended))
+    }
+
     /// Whether the node is not of `own_site`, and may be on the same LAN.
     pub fn is_neighbor(&self, own_site: SiteId) -> bool {
         self.site != Some(own_site)

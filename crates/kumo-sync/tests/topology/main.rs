@@ -3,6 +3,7 @@
 mod full_disk;
 mod neighbors;
 mod network;
+mod preferences;
 mod stalls;
 
 use std::{collections::BTreeMap, ops::Range, time::Duration};

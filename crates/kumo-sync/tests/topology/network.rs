@@ -243,6 +243,17 @@ impl Network {
         self.poll(index);
     }
 
+    /// Calls `update` with the topology of the running node `index` and the time.
+    pub fn update_topology<T>(
+        &mut self,
+        index: usize,
+        update: impl FnOnce(&mut Topology, Duration) -> T,
+    ) -> T {
+        let result = update(self.nodes[index].topology.as_mut().unwrap(), self.now);
+        self.poll(index);
+        result
+    }
+
     /// Replaces the symmetric relation that says which nodes can exchange packets.
     pub fn set_reachability(&mut self, is_reachable: impl Fn(usize, usize) -> bool + 'static) {
         self.is_reachable = Box::new(is_reachable);

@@ -4,12 +4,15 @@ use kumo_log::codec;
 use serde::{Deserialize, Serialize};
 
 use super::path_hint::PathHint;
-use crate::MAX_MESSAGE_BYTES;
+use crate::{
+    MAX_MESSAGE_BYTES,
+    multipath::message::{Acknowledgment, MAX_SEGMENT_BYTES},
+};
 
 /// The most unused offers on one connection.
 pub(super) const MAX_OFFERS: usize = 8;
 
-/// An ordered sequence of messages within a connection. A smaller value has a higher priority.
+/// An ordered sequence of messages within a connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Channel {
     /// The topology's statuses.
@@ -20,14 +23,29 @@ pub(crate) enum Channel {
     Gossip,
     /// The replica's bulk lane.
     Bulk,
+    /// The measurement of uplinks, and the packets that a device forwards for its relay.
+    Uplinks,
 }
 
 impl Channel {
-    pub const ALL: [Self; 4] = [Self::Status, Self::Control, Self::Gossip, Self::Bulk];
+    /// By descending priority.
+    pub const ALL: [Self; 5] = [
+        Self::Status,
+        Self::Control,
+        Self::Gossip,
+        Self::Uplinks,
+        Self::Bulk,
+    ];
+
+    /// Whether no later bulk message overtakes a message of this channel.
+    pub fn precedes_bulk(self) -> bool {
+        matches!(self, Self::Status | Self::Control)
+    }
 
     pub fn max_message_bytes(self) -> usize {
         match self {
             Self::Status | Self::Gossip => 16 << 10,
+            Self::Uplinks => MAX_SEGMENT_BYTES + (1 << 10),
             Self::Control | Self::Bulk => MAX_MESSAGE_BYTES,
         }
     }
@@ -71,6 +89,11 @@ pub(crate) enum Frame {
     /// On QUIC's bulk stream: the frames after this one follow the first `control_offset` bytes of the
     /// control stream. A bulk message thus never overtakes a status or a control message.
     Barrier { control_offset: u64 },
+    /// From here on, each message of the bulk channel is a packet of the primary subflow. The frames of the
+    /// segments continue the channel's earlier frames.
+    Segmented,
+    /// Acknowledges segments of the primary subflow.
+    Acknowledgment(Acknowledgment),
 }
 
 impl Frame {

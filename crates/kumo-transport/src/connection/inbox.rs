@@ -115,6 +115,13 @@ impl Inbox {
         })
     }
 
+    /// Has `other` continue the bulk channel, even in the middle of a message.
+    pub fn move_bulk_channel(&mut self, other: &mut Self) {
+        let index = Channel::Bulk as usize;
+        other.assemblies[index] = self.assemblies[index].take();
+        other.offered = std::mem::take(&mut self.offered);
+    }
+
     /// The received length of the incomplete bulk message.
     pub fn get_partial_length(&self) -> Option<usize> {
         Some(

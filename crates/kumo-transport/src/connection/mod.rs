@@ -4,9 +4,11 @@ mod error;
 mod frame;
 pub(crate) mod inbox;
 mod liveness;
+pub(crate) mod load;
 mod outbox;
 mod path_hint;
 mod read;
+mod subflows;
 #[cfg(test)]
 mod tests;
 mod window;
@@ -41,15 +43,23 @@ pub(crate) use path_hint::SharedPathHint;
 use crate::{
     Permit,
     carrier::{Carrier, Established, MIN_LONG_ROUND_TRIP},
+    multipath::{
+        SubflowId,
+        message::{Packet, SubflowKey},
+        planner::Load,
+    },
     quic::{BULK_STREAM, CONTROL_STREAM, QuicStreams},
     resume::{PartialMessage, SharedPartialMessages},
     task::Reporter,
+    tls::Protocol,
 };
 use frame::Frame;
 use liveness::{Liveness, MAX_HEARTBEAT_INTERVAL};
+use load::{LoadMeter, SENT};
 use outbox::Outbox;
 use path_hint::PathMeter;
 use read::Reader;
+use subflows::{SEGMENT_READER, Subflows};
 pub use window::Window;
 use write::Writer;
 
@@ -69,6 +79,8 @@ pub(crate) struct Settings {
     pub is_to_hub: bool,
     /// Whether the peer is the upstream peer and no confirmer, whichever end dialed.
     pub is_to_relay: bool,
+    /// Whether the connection reports its [`Report::Loads`].
+    pub reports_load: bool,
     /// Whether large messages count against the memory budget for unknown keys.
     pub is_unknown_key: bool,
 }
@@ -81,6 +93,12 @@ pub(crate) enum Command {
     Configure(Settings),
     /// Another device of the peer's site has connected, so silence of the peer is no outage of their uplink.
     EndOutageAllowance,
+    /// Measures [`Report::OneWayDelays`].
+    Ping,
+    AddSubflow(SubflowId),
+    RemoveSubflow(SubflowId),
+    /// A sealed packet that has arrived on a further subflow.
+    SubflowPacket(SubflowId, Bytes),
     /// Ends the connection after its queued control messages.
     Close,
 }
@@ -104,6 +122,17 @@ pub(crate) enum Report {
     /// The round trip of a TCP link is long, or has become so.
     PathLengthened,
     Responsiveness(Responsiveness),
+    /// The duration of a tick, and what was sent and received in it.
+    Loads(Duration, Box<[Load; 2]>),
+    /// A sealed packet to send on a further subflow.
+    SubflowPacket {
+        id: SubflowId,
+        is_acknowledgment: bool,
+        bytes: Bytes,
+    },
+    SubflowFailed(SubflowId),
+    /// See [`HubMeter::record_delays`](crate::hub_meter::HubMeter::record_delays).
+    OneWayDelays([Option<f64>; 2]),
     /// The last report.
     Closed {
         peer: PublicKey,
@@ -131,8 +160,10 @@ pub(crate) struct Connection {
     outbox: Outbox,
     window: Window,
     liveness: Liveness,
-    /// By stream index. TCP uses only the first of each.
-    readers: [Reader; 2],
+    subflows: Subflows,
+    load: LoadMeter,
+    /// By stream index. TCP uses only the first of each. The last reader is that of segments.
+    readers: [Reader; 3],
     writers: [Writer; 2],
     /// The end of the last status or control message on the control stream, until a barrier announces it.
     unsent_barrier: Option<u64>,
@@ -170,7 +201,9 @@ impl Connection {
             started_at: Instant::now(),
             round_trip_micros,
             outbox: Outbox::default(),
-            readers: [(); 2].map(|()| Reader::new(resources.partial_messages.clone())),
+            subflows: Subflows::default(),
+            load: LoadMeter::default(),
+            readers: [(); 3].map(|()| Reader::new(resources.partial_messages.clone())),
             resources,
             window: Window::default(),
             liveness: Liveness::new(settings.heartbeat_interval, handshake_time),
@@ -186,14 +219,19 @@ impl Connection {
             may_upgrade: true,
         };
         connection.liveness.is_quic = is_quic;
+        connection.outbox.has_packets = session.protocol == Protocol::Subflow;
         connection.configure(settings);
         connection
+    }
+
+    pub fn set_subflow_key(&mut self, key: Option<SubflowKey>) {
+        self.subflows.key = key;
     }
 
     /// Runs until the connection ends, and then reports [`Report::Closed`].
     pub async fn run(mut self, mut commands: mpsc::UnboundedReceiver<Command>) {
         let error = self.exchange_frames(&mut commands).await.err();
-        let inbox = &mut self.readers[self.carrier.get_bulk_index()].inbox;
+        let inbox = &mut self.readers[self.get_bulk_reader_index()].inbox;
         let partial_message = inbox.take_partial_message();
         if let Some(meter) = &self.path_meter {
             self.resources.path_hint.store(Instant::now(), meter.hint);
@@ -222,7 +260,11 @@ impl Connection {
             tokio::select! {
                 biased;
                 command = commands.recv() => match command {
-                    Some(Command::Send(channel, message)) => self.outbox.push(channel, message)?,
+                    Some(Command::Send(channel, message)) => self.queue_message(channel, message)?,
+                    Some(Command::Ping) => self.is_ping_needed = true,
+                    Some(Command::AddSubflow(id)) => self.add_subflow(id)?,
+                    Some(Command::RemoveSubflow(id)) => self.remove_subflow(id),
+                    Some(Command::SubflowPacket(id, bytes)) => self.handle_sealed_packet(id, &bytes),
                     Some(Command::Offer(message)) => self.offer_message(message),
                     Some(Command::Configure(settings)) => self.configure(settings),
                     Some(Command::EndOutageAllowance) => self.liveness.forget_transfer(),
@@ -236,6 +278,9 @@ impl Connection {
                 Some(share) = self.readers[BULK_STREAM].wait_for_share() => {
                     self.deliver_blocked_message(BULK_STREAM, share);
                 }
+                Some(share) = self.readers[SEGMENT_READER].wait_for_share() => {
+                    self.deliver_blocked_message(SEGMENT_READER, share);
+                }
                 result = poll_fn(|context| self.poll_io(context)) => result?,
                 () = &mut timer => {
                     self.handle_timer(timer.deadline())?;
@@ -245,7 +290,16 @@ impl Connection {
         }
     }
 
+    fn queue_message(&mut self, channel: Channel, message: Bytes) -> Result<(), LinkError> {
+        self.subflows.control_counts[SENT] += u64::from(channel.precedes_bulk());
+        match channel {
+            Channel::Bulk => self.get_bulk_outbox().push(channel, message),
+            _ => self.outbox.push(channel, message),
+        }
+    }
+
     fn configure(&mut self, settings: Settings) {
+        self.load.is_enabled = settings.reports_load;
         self.is_ping_needed |= settings.heartbeat_interval != self.liveness.interval;
         self.liveness.interval = settings.heartbeat_interval;
         self.liveness.is_to_relay = settings.is_to_relay;
@@ -260,7 +314,7 @@ impl Connection {
     }
 
     fn offer_message(&mut self, message: PartialMessage) {
-        let inbox = &mut self.readers[self.carrier.get_bulk_index()].inbox;
+        let inbox = &mut self.readers[self.get_bulk_reader_index()].inbox;
         self.signals
             .extend(inbox.pin_offer(message).map(Frame::Offer));
     }
@@ -284,6 +338,7 @@ impl Connection {
             true => silence_time,
             false => silence_time.min(self.get_ping_time()),
         };
+        let time = time.min(self.load.get_deadline());
         self.started_at + time.min(self.liveness.get_keepalive_time())
     }
 
@@ -327,6 +382,7 @@ impl Connection {
             self.liveness.record_keepalive(now);
         }
         self.update_responsiveness(now);
+        self.finish_load_tick(now);
         Ok(())
     }
 
@@ -340,6 +396,11 @@ impl Connection {
     /// Writes and reads what is possible. Ready if either made progress.
     fn poll_io(&mut self, context: &mut Context<'_>) -> Poll<Result<(), LinkError>> {
         let mut has_progress = false;
+        if self.subflows.sender.is_some() || self.subflows.is_receiving {
+            let now = self.started_at.elapsed();
+            self.send_segments(now)?;
+            self.parse_segments(now)?;
+        }
         for stream_index in 0..=self.carrier.get_bulk_index() {
             has_progress |= self.poll_read(context, stream_index)?.is_ready();
             has_progress |= self.poll_write(context, stream_index)?.is_ready();
@@ -350,7 +411,7 @@ impl Connection {
             self.reported_rate = rate;
             self.report(Report::RateMeasured(rate));
         }
-        match has_progress {
+        match has_progress || self.start_load_tick() {
             true => Poll::Ready(Ok(())),
             false => Poll::Pending,
         }
@@ -358,11 +419,14 @@ impl Connection {
 
     /// TCP's lower bound is of use only once it has shown a fast path.
     fn get_measured_rate(&self) -> Option<u64> {
-        match self.carrier.as_quic() {
+        let further_rate =
+            (self.subflows.sender.as_ref()).map_or(0, |(sender, _)| sender.sum_further_rates());
+        let rate = match self.carrier.as_quic() {
             Some(streams) => streams.get_measured_rate(),
             None => (self.window.get_uplink_rate())
                 .filter(|rate| *rate >= MAX_SLOW_RATE || self.reported_rate > 0),
-        }
+        };
+        Some(rate? + further_rate)
     }
 
     fn adapt_tcp_link(&mut self, round_trip: Duration, is_first_measurement: bool) {
@@ -404,6 +468,7 @@ impl Connection {
                     Duration::from_millis(arrival_ms),
                 );
                 let round_trip = round_trip.ok_or(LinkError::Protocol("a pong has no ping"))?;
+                self.report_one_way_delays(now, round_trip, Duration::from_millis(arrival_ms));
                 let base = self.window.base_round_trip().unwrap_or(round_trip);
                 let quic_base = self.carrier.as_quic().and_then(QuicStreams::get_round_trip);
                 let base = quic_base.map_or(base, |quic_base| quic_base.min(base));
@@ -421,12 +486,15 @@ impl Connection {
                     self.report(Report::Measured);
                 }
             }
-            Frame::Offer(prefix) => self.outbox.add_offer(prefix),
+            Frame::Offer(prefix) => self.get_bulk_outbox().add_offer(prefix),
+            Frame::Acknowledgment(acknowledgment) => {
+                self.handle_packet(SubflowId::PRIMARY, Packet::Acknowledgment(acknowledgment))?;
+            }
             Frame::PathHint(hint) => self.window.hint = hint,
             Frame::Barrier { .. } => {
                 return Err(LinkError::Protocol("a barrier is not on the bulk stream"));
             }
-            Frame::Start { .. } | Frame::Continue { .. } => {}
+            Frame::Start { .. } | Frame::Continue { .. } | Frame::Segmented => {}
         }
         Ok(())
     }

@@ -27,6 +27,8 @@ struct Queue {
 pub(super) struct Outbox {
     queues: [Queue; Channel::ALL.len()],
     peer_offers: VecDeque<Prefix>,
+    /// Whether the bulk messages are the packets of a subflow, which no later connection resumes.
+    pub has_packets: bool,
 }
 
 impl Outbox {
@@ -47,6 +49,18 @@ impl Outbox {
         self.peer_offers.push_front(prefix);
     }
 
+    /// Moves the bulk messages, even a partly sent one, to a new outbox. This one then takes packets.
+    pub fn split_bulk_channel(&mut self) -> Self {
+        let (mut other, index) = (Self::default(), Channel::Bulk as usize);
+        other.queues[index] = std::mem::take(&mut self.queues[index]);
+        (other.peer_offers, self.has_packets) = (std::mem::take(&mut self.peer_offers), true);
+        other
+    }
+
+    pub fn has_bulk_messages(&self) -> bool {
+        !self.queues[Channel::Bulk as usize].messages.is_empty()
+    }
+
     /// The channel with the highest priority that has bytes to send.
     pub fn find_next_channel(&self) -> Option<Channel> {
         let has_messages = |channel: &Channel| !self.queues[*channel as usize].messages.is_empty();
@@ -63,7 +77,8 @@ impl Outbox {
     ) -> Option<usize> {
         let queue = &mut self.queues[channel as usize];
         let message = queue.messages.front()?;
-        let is_resumable = channel == Channel::Bulk && message.len() >= MIN_RESUMABLE_BYTES;
+        let is_resumable =
+            channel == Channel::Bulk && !self.has_packets && message.len() >= MIN_RESUMABLE_BYTES;
         let skipped = (is_resumable && queue.offset.is_none())
             .then(|| take_offer(&mut self.peer_offers, message));
         let skipped_length = skipped.map_or(0, |prefix| prefix.length as usize);

@@ -7,15 +7,19 @@ use std::{
     time::Duration,
 };
 
+use kumo_log::codec;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::{
     Connection, LinkError, Report,
     frame::{Channel, Frame},
     inbox::{Inbox, Item, Message},
+    load::RECEIVED,
+    subflows::SEGMENT_READER,
 };
 use crate::{
     Permit,
+    multipath::SubflowId,
     quic::{BULK_STREAM, CONTROL_STREAM},
     resume::SharedPartialMessages,
 };
@@ -35,7 +39,7 @@ pub(super) struct Reader {
     budget: Arc<Semaphore>,
     /// A message that waits for the given share of `budget`. Nothing is read meanwhile.
     blocked_message: Option<(Message, u32)>,
-    consumed_count: u64,
+    pub consumed_count: u64,
     /// Nothing is read until this many bytes of the control stream are consumed.
     barrier: u64,
     /// The time and the length of the incomplete bulk message at its start or last report.
@@ -55,7 +59,7 @@ impl Reader {
     }
 
     /// Returns whether a report of the incomplete bulk message's progress is due.
-    fn poll_bulk_progress(&mut self, now: Duration) -> bool {
+    pub fn poll_bulk_progress(&mut self, now: Duration) -> bool {
         let Some(length) = self.inbox.get_partial_length() else {
             return false;
         };
@@ -116,8 +120,9 @@ impl Connection {
             {
                 reader.barrier = control_offset;
             }
+            Some(Item::Signal(Frame::Segmented)) => self.start_receiving_segments(stream_index)?,
             Some(Item::Signal(frame)) => self.handle_signal(frame)?,
-            Some(Item::Message(message)) => self.handle_message(stream_index, message),
+            Some(Item::Message(message)) => self.handle_message(stream_index, message)?,
             None => {}
         }
         let now = self.started_at.elapsed();
@@ -137,7 +142,11 @@ impl Connection {
         Poll::Ready(Ok(()))
     }
 
-    fn handle_message(&mut self, stream_index: usize, message: Message) {
+    pub(super) fn handle_message(
+        &mut self,
+        stream_index: usize,
+        message: Message,
+    ) -> Result<(), LinkError> {
         self.liveness.record_message();
         if message.channel == Channel::Bulk
             && stream_index == CONTROL_STREAM
@@ -151,6 +160,13 @@ impl Connection {
         reader
             .bulk_progress
             .take_if(|_| message.channel == Channel::Bulk);
+        if message.channel == Channel::Bulk
+            && self.subflows.is_receiving
+            && stream_index != SEGMENT_READER
+        {
+            let packet = codec::decode("subflow packet", &message.bytes)?;
+            return self.handle_packet(SubflowId::PRIMARY, packet);
+        }
         let weight = match reader.inbox.unknown_key_budget {
             Some(_) => stream_count * RECEIVE_BUDGET_BYTES / UNKNOWN_KEY_RECEIVE_BUDGET_BYTES,
             None => 1,
@@ -164,7 +180,10 @@ impl Connection {
         );
         if let Ok(share) = reader.budget.clone().try_acquire_many_owned(share) {
             self.deliver_blocked_message(stream_index, share);
+        } else {
+            self.load.has_blocked = true;
         }
+        Ok(())
     }
 
     pub(super) fn deliver_blocked_message(
@@ -173,6 +192,7 @@ impl Connection {
         share: OwnedSemaphorePermit,
     ) {
         if let Some((message, _)) = self.readers[stream_index].blocked_message.take() {
+            self.subflows.control_counts[RECEIVED] += u64::from(message.channel.precedes_bulk());
             self.report(Report::Message {
                 channel: message.channel,
                 bytes: message.bytes,

@@ -51,7 +51,7 @@ proptest! {
 
     #[test]
     fn interleaved_messages_arrive_in_order_per_channel(
-        messages in vec((0..4_usize, prop_oneof![0..3_usize, 0..9000_usize]), 0..20),
+        messages in vec((0..Channel::ALL.len(), prop_oneof![0..3_usize, 0..9000_usize]), 0..20),
         chunk_length in 1..3000_usize,
         read_length in 1..500_usize,
     ) {

@@ -105,6 +105,14 @@ impl Window {
         (size as u64).clamp(min_size, MAX_WINDOW_BYTES)
     }
 
+    /// The bytes that the peer has acknowledged, and those in flight.
+    pub(super) fn count_sent_bytes(&self) -> (u64, u64) {
+        (
+            self.acknowledged_count,
+            self.sent_count - self.acknowledged_count,
+        )
+    }
+
     /// Whether more bulk bytes may be sent.
     pub fn is_open(&self) -> bool {
         self.sent_count - self.acknowledged_count < self.compute_size()

@@ -73,8 +73,14 @@ impl Connection {
     /// Appends one frame of `channel`, which ends at about `batch_end` at the latest.
     fn append_frame(&mut self, channel: Channel, batch_end: usize, batch: &mut Vec<u8>) {
         self.liveness.record_message();
-        let completed = (self.outbox).write_frame(channel, batch_end - batch.len(), batch);
-        if let (Channel::Bulk, Some(byte_count)) = (channel, completed) {
+        if channel == Channel::Bulk && std::mem::take(&mut self.subflows.is_unannounced) {
+            Frame::Segmented.encode(batch);
+        }
+        let completed =
+            (self.outbox).write_frame(channel, batch_end.saturating_sub(batch.len()), batch);
+        if let (Channel::Bulk, Some(byte_count), false) =
+            (channel, completed, self.outbox.has_packets)
+        {
             self.report(Report::BulkDrained { byte_count });
         }
     }
@@ -113,7 +119,7 @@ impl Connection {
             && (channel != Channel::Bulk || (!is_quic && self.window.is_open()))
         {
             self.append_frame(channel, batch_end, batch);
-            if matches!(channel, Channel::Status | Channel::Control) {
+            if channel.precedes_bulk() {
                 let writer = &mut self.writers[CONTROL_STREAM];
                 writer.is_urgent = true;
                 self.liveness

@@ -15,13 +15,15 @@ use tokio::{
     net::{TcpListener, TcpStream},
     sync::mpsc,
     task::JoinSet,
-    time::{sleep, timeout},
+    time::{Instant, sleep, timeout, timeout_at},
 };
 
 use crate::{
     carrier::Established,
     enrolment::{EnrolmentRequest, serve_enrolment},
-    quic::Quic,
+    multipath::planner::{PROBE_TIMEOUT, PROBE_TRAIN},
+    quic::{Quic, probe_hub},
+    resolver::resolve_address,
     socket::{self, ByteCounters, Socket},
     task::{Reporter, TaskGuard},
     tls::{HANDSHAKE_TIMEOUT, Protocol, Tls},
@@ -60,6 +62,8 @@ impl Handshakes {
 pub(crate) struct Connector {
     pub tls: Tls,
     pub quic: Quic,
+    /// Replace `tls` and `quic` in the dials of subflows.
+    pub subflow_handshakes: Arc<(Tls, Quic)>,
     pub race: Arc<RaceState>,
     pub source_ip: IpAddr,
     pub counters: Arc<ByteCounters>,
@@ -135,7 +139,52 @@ impl Connector {
         Socket::new(stream, self.counters.clone())
     }
 
-    async fn dial(&self, address: &Address, options: DialOptions) -> io::Result<Established> {
+    pub fn create_subflow_connector(&self) -> Self {
+        let (tls, quic) = (*self.subflow_handshakes).clone();
+        Self {
+            tls,
+            quic,
+            ..self.clone()
+        }
+    }
+
+    /// Reports a TCP connection to the hub at `address`, which then replaces its QUIC link.
+    pub async fn replace_link_by_tcp(self, address: Address) {
+        let options = DialOptions {
+            is_urgent: false,
+            tries_quic: false,
+            is_uplink_down: false,
+        };
+        if let Ok(established) = self.dial(&address, options).await {
+            (self.report_connection)((established, Some(address)));
+        }
+    }
+
+    /// The shortest round trip of a train of UDP probes to the hub at `address`.
+    pub async fn measure_round_trip(&self, address: &Address) -> Option<Duration> {
+        let remote = *resolve_address(address).await.ok()?.first()?;
+        let ((probe_count, spacing), source) = (PROBE_TRAIN, self.source_ip);
+        let mut probes = JoinSet::from_iter((0..probe_count).map(|index| async move {
+            sleep(index * spacing).await;
+            probe_hub(remote, source).await.ok()
+        }));
+        let (started_at, mut min_round_trip) = (Instant::now(), None);
+        // A probe that is answered later has a longer round trip.
+        let get_deadline = |min: Option<_>| {
+            started_at + min.map_or(PROBE_TIMEOUT, |min| min + (probe_count - 1) * spacing)
+        };
+        while let Ok(Some(result)) =
+            timeout_at(get_deadline(min_round_trip), probes.join_next()).await
+        {
+            min_round_trip = min_round_trip
+                .into_iter()
+                .chain(result.ok().flatten())
+                .min();
+        }
+        min_round_trip
+    }
+
+    pub async fn dial(&self, address: &Address, options: DialOptions) -> io::Result<Established> {
         // The state of a handshake is large, and most dials in flight never reach it, so it is boxed.
         let handshake = async {
             if options.tries_quic {

@@ -19,6 +19,8 @@ impl Engine {
         while let Some(action) = self.topology.poll_action(now) {
             self.perform_action(action);
         }
+        self.update_uplinks(now);
+        self.update_hub_rate(now);
         self.report_observed_keys(now);
         for (link, message) in self.gossip.handle_timeout(now, self.topology.members()) {
             self.send_command(link, Command::Send(Channel::Gossip, message));
@@ -116,7 +118,7 @@ impl Engine {
         }
     }
 
-    fn may_use_quic(&self, address: &Address) -> bool {
+    pub(super) fn may_use_quic(&self, address: &Address) -> bool {
         self.config.quic
             && !self.is_confirmer()
             && !self.quic_backoff.is_paused(self.get_time())

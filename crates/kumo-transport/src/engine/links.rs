@@ -9,7 +9,7 @@ use kumo_log::PublicKey;
 use kumo_sync::topology::{Address, LinkId, LinkKind};
 use tokio::sync::mpsc;
 
-use super::{Engine, Link};
+use super::{Engine, Link, subflows::Owner};
 use crate::{
     carrier::Established,
     connection::{Command, Connection, Settings},
@@ -25,15 +25,17 @@ const ACCEPTOR_HEARTBEAT_DELAY: Duration = Duration::from_millis(500);
 
 impl Engine {
     pub(super) fn add_link(&mut self, session: Established, dialed: Option<Address>) {
+        if session.protocol == Protocol::Subflow {
+            return self.accept_subflow(session);
+        }
         self.record_protocol(session.peer, session.protocol);
-        if self.is_suspended || session.protocol != Protocol::Link {
+        if self.is_suspended || !session.protocol.is_link() {
             if let Some(address) = dialed {
                 self.topology.handle_dial_failed(self.get_time(), &address);
             }
             return;
         }
-        let (link, peer, is_outbound) = (self.next_link, session.peer, dialed.is_some());
-        self.next_link.0 += 1;
+        let (link, peer, is_outbound) = (self.allocate_link_id(), session.peer, dialed.is_some());
         self.statistics
             .connection_count
             .fetch_add(1, Ordering::Relaxed);
@@ -57,13 +59,21 @@ impl Engine {
             remote_address: session.remote_address,
             round_trip_micros: Arc::default(),
             settings: self.compute_settings(link, peer, is_outbound),
+            subflow_key: session.export_subflow_key(is_outbound),
             kind: None,
         };
         let (resources, round_trip) = (self.resources.clone(), state.round_trip_micros.clone());
-        let connection = Connection::new(link, session, state.settings, resources, round_trip);
+        let mut connection = Connection::new(link, session, state.settings, resources, round_trip);
+        connection.set_subflow_key(state.subflow_key.clone());
         tokio::spawn(connection.run(receiver));
         self.links.insert(link, state);
+        self.announce_hub_rate(link);
         self.report_round_trip(link);
+    }
+
+    pub(super) fn allocate_link_id(&mut self) -> LinkId {
+        self.next_link.0 += 1;
+        LinkId(self.next_link.0 - 1)
     }
 
     pub(super) fn remove_link(&mut self, link: LinkId) {
@@ -79,6 +89,9 @@ impl Engine {
     }
 
     pub(super) fn drop_connection(&mut self, link: LinkId) {
+        self.uplinks.is_outdated = true;
+        self.hub_rate.meter.remove_link(link);
+        self.close_subflows(|(Owner::Link(owner, _) | Owner::Relay(owner, _))| owner == link);
         if let Some(state) = self.links.remove(&link)
             && state.is_quic
             && state.is_outbound
@@ -101,7 +114,12 @@ impl Engine {
             .is_some_and(|link| link.kind.is_some())
     }
 
-    fn compute_settings(&self, link: LinkId, peer: PublicKey, is_outbound: bool) -> Settings {
+    pub(super) fn compute_settings(
+        &self,
+        link: LinkId,
+        peer: PublicKey,
+        is_outbound: bool,
+    ) -> Settings {
         let members = self.topology.members();
         let kind = self.links.get(&link).and_then(|state| state.kind);
         let is_mesh = members.confirmers.contains(&peer) && self.is_confirmer();
@@ -114,12 +132,15 @@ impl Engine {
             is_mesh,
             is_to_hub: is_outbound && !is_mesh && members.confirmers.contains(&peer),
             is_to_relay: kind == Some(LinkKind::Upstream) && !members.confirmers.contains(&peer),
+            reports_load: kind.is_some()
+                && (self.is_confirmer() || members.confirmers.contains(&peer)),
             is_unknown_key: !is_outbound && !members.members.contains(&peer),
         }
     }
 
     /// Updates everything that depends on what is known about the peer of `link`.
     pub(super) fn refresh_link(&mut self, link: LinkId) {
+        self.uplinks.is_outdated = true;
         let Some(state) = self.links.get(&link) else {
             return;
         };

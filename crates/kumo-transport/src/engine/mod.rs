@@ -1,17 +1,24 @@
 //! The task that joins the topology, the connections and the transport's user.
 
 mod actions;
+mod hub_rate;
 mod keys;
 mod links;
 mod listening;
 mod quic_backoff;
 mod reports;
+mod subflows;
+mod uplinks;
 
 use std::{
     collections::BTreeMap,
+    io,
     net::{IpAddr, SocketAddr},
     pin::pin,
-    sync::{Arc, atomic::AtomicU64},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
     time::Duration,
 };
 
@@ -35,12 +42,15 @@ use crate::{
     gossip::Gossip,
     is_hub_site,
     listener::InterfaceChange,
+    multipath::message::SubflowKey,
     resume::NonMemberMessages,
     socket::is_assigned,
     statistics::Statistics,
     task::Reporter,
 };
 use quic_backoff::QuicBackoff;
+use subflows::SubflowConnections;
+use uplinks::Uplinks;
 
 /// The bytes of large messages from all inbound unknown keys that are in memory at once.
 const UNKNOWN_KEY_BUDGET_BYTES: usize = MAX_MESSAGE_BYTES + (4 << 20);
@@ -58,10 +68,14 @@ pub(crate) enum Input {
     PublishAddress(Box<Keypair>, Address),
     SetSuspended(bool),
     SetDiskBlocked(bool),
+    SetMetered(bool),
     SaveAddresses(oneshot::Sender<bool>),
     Shutdown,
     /// A connection that is not the result of a dial, with its address if it is outbound.
     Connected(Established, Option<Address>),
+    SubflowDialed(LinkId, io::Result<Established>),
+    /// A round trip to a hub, with the link of the relay that has asked for it.
+    HubProbed(Option<LinkId>, Duration),
     Discovered(Address, SiteId),
     InterfaceChanged(InterfaceChange),
     Report(LinkId, Report),
@@ -92,8 +106,16 @@ struct Link {
     remote_address: SocketAddr,
     round_trip_micros: Arc<AtomicU64>,
     settings: Settings,
+    /// Present if the peer's release has subflows and the uplinks channel.
+    subflow_key: Option<SubflowKey>,
     /// Set while the link is up.
     kind: Option<LinkKind>,
+}
+
+impl Link {
+    fn get_round_trip(&self) -> Duration {
+        Duration::from_micros(self.round_trip_micros.load(Ordering::Relaxed))
+    }
 }
 
 pub(crate) struct Engine {
@@ -118,6 +140,9 @@ pub(crate) struct Engine {
     is_listening: bool,
     resources: Resources,
     links: BTreeMap<LinkId, Link>,
+    subflows: SubflowConnections,
+    uplinks: Uplinks,
+    hub_rate: hub_rate::HubRate,
     next_link: LinkId,
     /// The IP in this node's address, if it is taken from its connections.
     detected_ip: Option<IpAddr>,
@@ -173,6 +198,9 @@ impl Engine {
             connector,
             inputs,
             links: BTreeMap::new(),
+            subflows: SubflowConnections::default(),
+            uplinks: Uplinks::default(),
+            hub_rate: hub_rate::HubRate::default(),
             next_link: LinkId(0),
             detected_ip: None,
             statistics,
@@ -199,6 +227,8 @@ impl Engine {
             let deadlines = [
                 self.topology.next_deadline(),
                 self.gossip.next_deadline(),
+                self.get_hub_meter_deadline(),
+                self.uplinks.planner.next_deadline(),
                 self.clones.next_deadline(),
                 self.refusals.next_deadline(self.is_confirmer()),
             ];
@@ -277,6 +307,15 @@ impl Engine {
             Input::SetDiskBlocked(is_blocked) => {
                 self.is_disk_blocked = is_blocked;
                 self.apply_members(self.topology.members().clone());
+            }
+            Input::SetMetered(is_metered) => {
+                (self.uplinks.is_metered, self.uplinks.is_outdated) = (is_metered, true);
+            }
+            Input::SubflowDialed(connection, result) => {
+                self.handle_subflow_dialed(connection, result)
+            }
+            Input::HubProbed(requester, round_trip) => {
+                self.handle_hub_probed(requester, round_trip)
             }
             Input::SetLinkStalled(link, is_stalled) => {
                 self.topology.set_link_stalled(link, is_stalled)

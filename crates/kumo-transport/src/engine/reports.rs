@@ -1,12 +1,12 @@
 //! Handles what the connections report.
 
-use std::{sync::atomic::Ordering, time::Duration};
+use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use kumo_log::{DecodeError, PublicKey, codec};
 use kumo_sync::topology::{Lane, LinkId, LinkKind, Responsiveness};
 
-use super::{Engine, Link};
+use super::{Engine, Link, subflows::Owner};
 use crate::{
     Event, Permit,
     connection::{Channel, Command, LinkError, Report},
@@ -15,7 +15,32 @@ use crate::{
 
 impl Engine {
     pub(super) fn handle_report(&mut self, link: LinkId, report: Report) {
+        if self.subflows.contains_key(&link) {
+            return self.handle_subflow_report(link, report);
+        }
         match report {
+            Report::Loads(duration, loads) => {
+                let now = self.get_time();
+                if self.uplinks.link == Some(link) {
+                    (self.uplinks.planner).record_loads(now, duration, &loads);
+                } else if self.is_confirmer() && self.is_remote_link(link) {
+                    self.hub_rate.meter.record_loads(now, &loads);
+                }
+            }
+            Report::OneWayDelays(delays) => {
+                if self.is_remote_link(link) {
+                    (self.hub_rate.meter).record_delays(self.get_time(), link, delays);
+                }
+            }
+            Report::SubflowPacket {
+                id,
+                is_acknowledgment,
+                bytes,
+            } => self.route_packet(link, id, is_acknowledgment, bytes),
+            Report::SubflowFailed(id) => {
+                self.close_subflows(|owner| owner == Owner::Link(link, id));
+                self.report_subflow_end(Owner::Link(link, id));
+            }
             Report::Message {
                 channel,
                 bytes,
@@ -88,6 +113,7 @@ impl Engine {
                     .gossip
                     .handle_message(now, link, &bytes, &mut self.topology);
             }
+            Channel::Uplinks => return self.handle_uplink_message(link, &bytes),
             _ if !self.is_up(link) => return Err(DecodeError::Invalid("message before link up")),
             Channel::Control => Lane::Control,
             Channel::Bulk => Lane::Bulk,
@@ -109,7 +135,10 @@ impl Engine {
         let Some(state) = self.links.get(&link) else {
             return;
         };
-        let round_trip = Duration::from_micros(state.round_trip_micros.load(Ordering::Relaxed));
+        let round_trip = state.get_round_trip();
+        if self.uplinks.link == Some(link) {
+            self.uplinks.planner.set_round_trip(round_trip);
+        }
         let now = self.get_time();
         self.topology.set_round_trip(now, link, round_trip);
         if self.is_up(link) {

@@ -40,7 +40,8 @@ pub(super) struct PathState {
     started_at: Instant,
     /// Until when the window has room for new bytes besides those that an outage has lost.
     resuming_until: Instant,
-    in_flight_bytes: u64,
+    pub in_flight_bytes: u64,
+    pub acknowledged_bytes: u64,
     allowed_bytes: f64,
     last_sent_at: f64,
     /// The bytes by which sending was behind the controller's rate at `last_sent_at`.
@@ -203,6 +204,7 @@ impl SharedPath {
             started_at: Instant::now(),
             resuming_until: Instant::now(),
             in_flight_bytes: 0,
+            acknowledged_bytes: 0,
             allowed_bytes: 0.0,
             last_sent_at: 0.0,
             pacing_credit: 0.0,
@@ -247,6 +249,7 @@ impl Controller for SharedPath {
         let mut state = self.state.lock();
         state.last_heard_at = now.into();
         state.last_acknowledged_at = now.into();
+        state.acknowledged_bytes += byte_count;
         state.black_hole.record_acknowledgment(byte_count);
         let (now, sent_at) = (state.convert_time(now), state.convert_time(sent_at));
         while (state

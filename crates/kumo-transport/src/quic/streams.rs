@@ -119,6 +119,22 @@ impl QuicStreams {
         self.connection.rtt(noq::PathId::ZERO)
     }
 
+    /// The bytes that the peer has acknowledged, and those in flight.
+    pub fn count_sent_bytes(&self) -> (u64, u64) {
+        let state = self.path.state.lock();
+        (state.acknowledged_bytes, state.in_flight_bytes)
+    }
+
+    /// A secret that both ends derive from their TLS session and `label`.
+    pub fn export_secret(&self, label: &[u8]) -> Option<[u8; 32]> {
+        let mut secret = [0; 32];
+        (self
+            .connection
+            .export_keying_material(&mut secret, label, &[]))
+        .ok()?;
+        Some(secret)
+    }
+
     /// Sends a packet that the peer must answer.
     pub fn send_keepalive(&self) {
         datagram::send_probe(&self.connection, &self.path);

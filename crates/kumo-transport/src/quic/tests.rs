@@ -41,6 +41,7 @@ impl End {
             is_mesh: false,
             is_to_hub,
             is_to_relay: false,
+            reports_load: false,
             is_unknown_key: false,
         };
         let resources = Resources {
