@@ -68,6 +68,7 @@ directory and give it a line here. `scripts/check_links.py` checks that.
 
 - [Applying confirmed entries](views/views.md)
 - [Rebasing the unconfirmed tail](views/rebase.md)
+- [Loading checkpoints ahead of the view](views/read-ahead.md)
 - [Other paths from a pack to rows](views/view-apply-cost.md)
 - [One view scheduler](views/view-scheduler.md)
 - [A stored snapshot preempts replay](views/snapshot-preemption.md)

@@ -572,7 +572,7 @@ pub trait Transaction {
 }
 
 /// The keys that operations declare.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct KeyList {
     bytes: Vec<u8>,
     ends: Vec<usize>,

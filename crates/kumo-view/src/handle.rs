@@ -21,6 +21,7 @@ use crate::{
     WriteGuard,
     displacement::DisplacedRange,
     execution::OrderedBatch,
+    history::LoadedCheckpoint,
     legacy::LegacyInput,
     published::{LocalWrite, Published},
     visibility::Visibility,
@@ -237,14 +238,15 @@ impl Shared {
         }
         let mut batch = OrderedBatch::default();
         if let Some(index) = self.history.find_checkpoint(position)? {
-            let (checkpoint, slices) = self.history.load_checkpoint(index)?;
+            let loaded = LoadedCheckpoint::load(&*self.history, index)?;
             // A refetched checkpoint precedes the recovery of its retired logs.
-            if checkpoint
+            if loaded
+                .checkpoint
                 .logs
                 .iter()
                 .all(|update| chain.get_log_length(&update.log) >= update.length)
             {
-                batch.push_checkpoint(&checkpoint, slices, chain)?;
+                batch.push_checkpoint(loaded, chain)?;
             }
         }
         let batch = Some(Arc::new(batch)).filter(has_position);

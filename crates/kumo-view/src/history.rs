@@ -5,7 +5,10 @@ use kumo_log::{DecodeError, PublicKey, Slice, pack};
 use kumo_order::{EntryLocation, OrderReader, order_checkpoint};
 use kumo_store::{HistoryReader, StoreError};
 
-use crate::{ViewError, Writer, execution::OrderedBatch};
+use crate::{
+    Application, ViewError, Writer,
+    execution::{CHUNK_ENTRY_COUNT, DeclaredKeys, OrderedBatch},
+};
 
 /// The confirmed checkpoints that a node stores.
 pub trait CheckpointSource: Send + Sync + 'static {
@@ -57,15 +60,72 @@ impl CheckpointSource for HistoryReader {
     }
 }
 
+/// A checkpoint with its entries in their order.
+pub(crate) struct LoadedCheckpoint {
+    pub checkpoint: Checkpoint,
+    slices: Vec<Slice>,
+    order: Vec<EntryLocation>,
+    /// The keys of the first entries, in chunks.
+    declared_keys: Vec<DeclaredKeys>,
+}
+
+impl LoadedCheckpoint {
+    pub fn load(history: &dyn CheckpointSource, index: u64) -> Result<Self, ViewError> {
+        let (checkpoint, slices) = history.load_checkpoint(index)?;
+        Ok(Self {
+            order: order_checkpoint(&checkpoint, &slices),
+            checkpoint,
+            slices,
+            declared_keys: Vec::new(),
+        })
+    }
+
+    pub fn count_entries(&self) -> usize {
+        self.order.len()
+    }
+
+    pub fn count_bytes(&self) -> usize {
+        (self.slices.iter().map(|slice| slice.entries.byte_count())).sum()
+    }
+
+    /// Lists the keys that execution would otherwise list, unless `chain` lacks one of the logs.
+    pub fn declare_keys(&mut self, application: &dyn Application, chain: &ChainState) {
+        let get_writer = |slice: &Slice| Some(chain.logs().get(&slice.log)?.header.writer);
+        let Some(writers) = Option::<Vec<_>>::from_iter(self.slices.iter().map(get_writer)) else {
+            return;
+        };
+        let get_payload = |&EntryLocation { slice, offset }: &EntryLocation| {
+            let (writer, slice) = (&writers[slice as usize], &self.slices[slice as usize]);
+            (
+                writer,
+                slice.log,
+                slice.entries.get_content(offset as usize).payload,
+            )
+        };
+        let mut keys = DeclaredKeys::default();
+        let declare_chunk = |chunk: &[EntryLocation]| {
+            keys.declare_keys(application, chunk.iter().map(get_payload));
+            // The copy has no spare capacity.
+            keys.clone()
+        };
+        self.declared_keys =
+            Vec::from_iter(self.order.chunks(CHUNK_ENTRY_COUNT).map(declare_chunk));
+    }
+}
+
 impl OrderedBatch {
-    /// Appends the entries of `checkpoint`, which is part of `chain`.
+    /// Appends the entries of `loaded`, which is part of `chain`, and returns its checkpoint.
     pub fn push_checkpoint(
         &mut self,
-        checkpoint: &Checkpoint,
-        slices: Vec<Slice>,
+        loaded: LoadedCheckpoint,
         chain: &ChainState,
-    ) -> Result<(), DecodeError> {
-        let order = order_checkpoint(checkpoint, &slices);
+    ) -> Result<Checkpoint, DecodeError> {
+        let LoadedCheckpoint {
+            checkpoint,
+            slices,
+            order,
+            declared_keys,
+        } = loaded;
         self.last_checkpoint_index = checkpoint.index;
         let start = checkpoint.confirmed_length.checked_sub(order.len() as u64);
         if self.order.is_empty() {
@@ -83,6 +143,8 @@ impl OrderedBatch {
             let writer = Writer::from_chain(chain, key, checkpoint.index);
             self.writers.push(writer);
         }
+        let offsets = (self.order.len()..).step_by(CHUNK_ENTRY_COUNT);
+        self.declared_keys.extend(offsets.zip(declared_keys));
         let first_slice = self.slices.len() as u32;
         if first_slice == 0 {
             self.order = order;
@@ -94,7 +156,7 @@ impl OrderedBatch {
                 }));
         }
         self.slices.extend(slices);
-        Ok(())
+        Ok(checkpoint)
     }
 }
 
@@ -113,6 +175,7 @@ impl OrderedBatch<PublicKey> {
             writers: entries.writers,
             slices: entries.slices,
             order: entries.order,
+            declared_keys: Default::default(),
         })
     }
 }

@@ -84,7 +84,7 @@ pub use snapshot::{
     SnapshotImport, SnapshotPart,
 };
 pub use store_job::StoreJob;
-pub use worker::{ReplicationState, Step, ViewWorker, open_view};
+pub use worker::{LoadJob, ReplicationState, Step, ViewWorker, open_view};
 pub use write::{Evaluation, WriteGuard};
 
 #[cfg(feature = "fuzzing")]

@@ -10,7 +10,9 @@ use kumo_replica::{Input, Job, MemberProfile, Replica, ReplicaConfig, collect_me
 use kumo_store::view_store::{DiskViewStore, ViewStore};
 use kumo_store::{DiskFileSystem, MemoryBootMarker, Storage, StorageConfig, SyncJob};
 use kumo_transport::{Transport, TransportConfig, parse_peers_file};
-use kumo_view::{Application, Step, StoreJob, ViewConfig, ViewStores, ViewWorker, open_view};
+use kumo_view::{
+    Application, LoadJob, Step, StoreJob, ViewConfig, ViewStores, ViewWorker, open_view,
+};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
@@ -308,6 +310,16 @@ fn start_threads(
         "kumo-flush",
         Priority::View,
         run_flushes,
+    )?);
+
+    let (load_sender, load_jobs) = crossbeam_channel::unbounded::<LoadJob>();
+    view_worker.set_load_runner(move |job| drop(load_sender.send(job)));
+    let run_loads = move || iter_jobs(load_jobs).for_each(LoadJob::run);
+    threads.push(spawn_thread(
+        shared,
+        "kumo-load",
+        Priority::View,
+        run_loads,
     )?);
 
     let view_shared = Arc::clone(shared);

@@ -204,7 +204,8 @@ impl Node {
             ..ViewStores::in_memory()
         };
         let history = storage.history().clone();
-        let (view, worker) = open_view(config.view, self.application.clone(), stores, history);
+        let (view, mut worker) = open_view(config.view, self.application.clone(), stores, history);
+        worker.set_load_runner(kumo_view::LoadJob::run);
         let is_view_published = Arc::new(AtomicBool::new(false));
         let flag = is_view_published.clone();
         view.set_listener(move || flag.store(true, Ordering::Relaxed));

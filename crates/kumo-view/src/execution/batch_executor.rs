@@ -1,5 +1,7 @@
 //! Executes whole batches, and keeps only the resulting rows.
 
+use kumo_order::EntryLocation;
+
 use super::{
     CHUNK_ENTRY_COUNT, ChangeTracker, DeclaredSlots, ExecutionLimit, Executor, OrderedBatch,
     PREFETCH_DISTANCE, RowChanges, SlotTable,
@@ -50,13 +52,28 @@ impl BatchExecutor {
         let (items, first_digest) = (&items[..items.len().min(limit.entry_count)], *digest);
         let mut declared = DeclaredSlots::with_capacity(items.len());
         executor.table.reserve_slots(items.len() * 2 / 3);
-        for chunk in items.chunks(CHUNK_ENTRY_COUNT) {
-            let payloads = chunk.iter().map(|&item| {
+        let (mut start, end) = (outcomes.len(), outcomes.len() + items.len());
+        while start < end {
+            let keys = (batch.declared_keys.get(&start))
+                .filter(|keys| start + keys.count_entries() <= end);
+            let next_start = batch.declared_keys.range(start + 1..end).next();
+            let chunk_end = match keys {
+                Some(keys) => start + keys.count_entries(),
+                None => next_start.map_or(end, |(offset, _)| *offset),
+            };
+            let chunk = &batch.order[start..chunk_end.min(start + CHUNK_ENTRY_COUNT)];
+            for &item in chunk {
                 digest.push_entry(batch.compute_hash(item));
+            }
+            let get_payload = |&item: &EntryLocation| {
                 let writer = &batch.writers[item.slice as usize];
                 (&writer.key, batch.get_id(item).log, batch.get_payload(item))
-            });
-            executor.declare_slots(payloads, &mut declared);
+            };
+            match keys {
+                Some(keys) => keys.intern_keys(&mut executor.table, &mut declared),
+                None => executor.declare_slots(chunk.iter().map(get_payload), &mut declared),
+            }
+            start += chunk.len();
         }
         let Some(sorted) =
             (executor.table).load_new_slots(base, limit.byte_count, items.len() <= 1)?

@@ -22,6 +22,49 @@ pub(crate) struct Access {
     pub before: Value,
 }
 
+/// The declared keys of consecutive entries.
+#[derive(Clone, Default)]
+pub(crate) struct DeclaredKeys {
+    keys: KeyList,
+    ends: Vec<u32>,
+}
+
+impl DeclaredKeys {
+    /// Replaces the keys by those of `payloads`, each of which is given with its writer and log.
+    #[inline]
+    pub fn declare_keys<'a>(
+        &mut self,
+        application: &dyn Application,
+        payloads: impl Iterator<Item = (&'a PublicKey, LogId, Payload<'a>)>,
+    ) {
+        self.keys.clear();
+        self.ends.clear();
+        for (writer, log, payload) in payloads {
+            if let Payload::Operation { bytes, .. } = payload {
+                application.declare_keys(bytes, &mut self.keys);
+            }
+            if let Some(request) = payload.request() {
+                requests::declare_keys(writer, log, request, &mut self.keys);
+            }
+            self.ends.push(self.keys.len() as u32);
+        }
+    }
+
+    pub fn count_entries(&self) -> usize {
+        self.ends.len()
+    }
+
+    /// Interns the keys in `table`, and appends their slots to `declared`.
+    #[inline]
+    pub fn intern_keys(&self, table: &mut SlotTable, declared: &mut DeclaredSlots) {
+        let start = declared.slots.len() as u32;
+        declared
+            .ends
+            .extend(self.ends.iter().map(|end| start + end));
+        table.intern_keys(&self.keys, &mut declared.slots);
+    }
+}
+
 /// The declared slots of consecutive entries.
 #[derive(Default)]
 pub(crate) struct DeclaredSlots {
@@ -75,7 +118,7 @@ pub(crate) struct Executor {
     /// Where `table` keeps the values of an entry that has no limit on its writes, once they exceed `max_cached_bytes`.
     pub spill_directory: Option<Arc<std::path::Path>>,
     application: Arc<dyn Application>,
-    keys: KeyList,
+    keys: DeclaredKeys,
     accesses: Vec<Access>,
     value_buffer: Vec<u8>,
 }
@@ -89,7 +132,7 @@ impl Executor {
             revocation: None,
             spill_directory: None,
             application,
-            keys: KeyList::default(),
+            keys: DeclaredKeys::default(),
             accesses: Vec::new(),
             value_buffer: Vec::new(),
         }
@@ -115,19 +158,8 @@ impl Executor {
         payloads: impl Iterator<Item = (&'a PublicKey, LogId, Payload<'a>)>,
         declared: &mut DeclaredSlots,
     ) {
-        self.keys.clear();
-        for (writer, log, payload) in payloads {
-            if let Payload::Operation { bytes, .. } = payload {
-                self.application.declare_keys(bytes, &mut self.keys);
-            }
-            if let Some(request) = payload.request() {
-                requests::declare_keys(writer, log, request, &mut self.keys);
-            }
-            declared
-                .ends
-                .push((declared.slots.len() + self.keys.len()) as u32);
-        }
-        self.table.intern_keys(&self.keys, &mut declared.slots);
+        self.keys.declare_keys(&*self.application, payloads);
+        self.keys.intern_keys(&mut self.table, declared);
     }
 
     /// The slots that the last executed entry used: the declared ones, then the others.

@@ -14,7 +14,7 @@ mod transaction;
 pub(crate) use batch::OrderedBatch;
 pub(crate) use batch_executor::BatchExecutor;
 pub(crate) use changes::{ChangeTracker, RowChanges, build_layer};
-pub(crate) use executor::{Access, DeclaredSlots, Executor};
+pub(crate) use executor::{Access, DeclaredKeys, DeclaredSlots, Executor};
 pub(crate) use limit::{ExecutionLimit, ExecutionWork};
 pub(crate) use prefetch::{CHUNK_ENTRY_COUNT, PREFETCH_DISTANCE};
 pub(crate) use table::{KeyKind, SlotId, SlotTable, Value};

@@ -16,7 +16,7 @@ use crate::{
 };
 
 /// No further checkpoint is added to a batch whose entries have this size.
-const MAX_BATCH_BYTES: usize = 12 << 20;
+pub(super) const MAX_BATCH_BYTES: usize = 12 << 20;
 /// The most checkpoints in one batch.
 const MAX_BATCH_CHECKPOINTS: u64 = 8192;
 
@@ -147,7 +147,7 @@ impl ViewWorker {
         Ok(round.target.chain().clone())
     }
 
-    fn load_checkpoints(&self, chain: &ChainState) -> Result<CheckpointBatch, ViewError> {
+    fn load_checkpoints(&mut self, chain: &ChainState) -> Result<CheckpointBatch, ViewError> {
         let first_index = self.confirmed.point().checkpoint_count;
         let end = chain
             .checkpoint_count()
@@ -157,16 +157,10 @@ impl ViewWorker {
         let (mut batch, mut byte_count) = (CheckpointBatch::default(), 0);
         let is_sweeping = (self.confirmed.build_stack().get(SWEEP_CURSOR_KEY)?).is_some();
         for index in first_index..end {
-            let (checkpoint, slices) = self.shared.history.load_checkpoint(index)?;
-            let entry_count = slices
-                .iter()
-                .map(|slice| slice.entries.len())
-                .sum::<usize>();
-            byte_count += slices
-                .iter()
-                .map(|slice| slice.entries.byte_count())
-                .sum::<usize>();
-            batch.entries.push_checkpoint(&checkpoint, slices, chain)?;
+            let loaded = self.read_ahead.take_checkpoint(&self.shared, index)?;
+            let entry_count = loaded.count_entries();
+            byte_count += loaded.count_bytes();
+            let checkpoint = batch.entries.push_checkpoint(loaded, chain)?;
             batch
                 .effects
                 .extend(checkpoint.effects.iter().map(|effect| effect.entry));
@@ -190,6 +184,7 @@ impl ViewWorker {
                 break;
             }
         }
+        self.start_read_ahead(chain, batch.checkpoint_count, batch.entries.end());
         if self.is_replaying_preview() {
             let writers = batch.entries.writers.iter_mut();
             for writer in writers.filter(|writer| writer.rules_version == 1) {

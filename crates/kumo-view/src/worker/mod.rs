@@ -8,6 +8,7 @@ mod bulk_progress;
 mod confirm;
 mod maintenance;
 mod memory_limit;
+mod read_ahead;
 mod scheduler;
 mod tail;
 mod target;
@@ -18,8 +19,8 @@ use std::{sync::Arc, time::Duration};
 use kumo_order::{OrderTracker, TailSnapshot};
 use kumo_store::view_store::ViewStoreError;
 
-pub use self::scheduler::ReplicationState;
-use self::{maintenance::Maintenance, scheduler::ViewScheduler};
+use self::{maintenance::Maintenance, read_ahead::ReadAhead, scheduler::ViewScheduler};
+pub use self::{read_ahead::LoadJob, scheduler::ReplicationState};
 use crate::{
     Application, CheckpointSource, StoreJob, ViewConfig, ViewError, ViewHandle, ViewStatus,
     ViewStores,
@@ -65,6 +66,7 @@ pub fn open_view(
         scheduler: ViewScheduler::new(),
         maintenance: Maintenance::default(),
         job_runner: None,
+        read_ahead: ReadAhead::default(),
         status: ViewStatus::default(),
     };
     (ViewHandle { shared }, worker)
@@ -138,6 +140,7 @@ pub struct ViewWorker {
     scheduler: ViewScheduler,
     maintenance: Maintenance,
     job_runner: Option<Box<dyn Fn(StoreJob) + Send>>,
+    read_ahead: ReadAhead,
     status: ViewStatus,
 }
 
@@ -163,6 +166,7 @@ impl ViewWorker {
 
     fn try_step(&mut self, now: Duration) -> Result<Step, ViewError> {
         if self.needs_reload {
+            self.read_ahead.clear();
             self.confirmed.reload()?;
             self.overlay.reset(&self.confirmed);
             self.maintenance.record_reload();

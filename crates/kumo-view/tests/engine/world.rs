@@ -179,6 +179,13 @@ impl World {
         let jobs = self.jobs.clone();
         self.worker
             .set_job_runner(move |job| jobs.lock().unwrap().push(job));
+        // Every third load is too late, so batches mix both kinds of checkpoints.
+        let load_count = std::cell::Cell::new(0);
+        self.worker.set_load_runner(move |job| {
+            if load_count.replace(load_count.get() + 1) % 3 != 2 {
+                job.run();
+            }
+        });
     }
 
     pub fn chain(&self) -> &ChainState {
