@@ -116,7 +116,17 @@ fn an_overload_run_is_reproducible() -> TestResult {
 
 #[test]
 fn unlimited_admission_is_found() -> TestResult {
-    check_defect_is_found(Defect::UnlimitedAdmission, &[Invariant::BoundedTail])
+    // The usual backlogs arrive hardly faster than the hubs confirm them.
+    let mut scenario = OverloadScenario {
+        backlogs: vec![4000; 6],
+        ..build_scenario()
+    };
+    scenario.run()?.check_invariant(Invariant::BoundedTail)?;
+    scenario.defect = Some(Defect::UnlimitedAdmission);
+    let report = scenario.run()?;
+    println!("{report}");
+    assert!(report.check_invariant(Invariant::BoundedTail).is_err());
+    Ok(())
 }
 
 #[test]
