@@ -57,3 +57,6 @@ A camp needs a machine of its own, because only a whole machine's link can be sh
 
 The first run there showed the core thread as the limit, and idle downlinks. Both have changed since, and so has the reconciler. The second question is what limits the
 merge now, and what a pause of the majority and the loss of the leader with six other hubs add at the peak. It needs the same machines, for two runs.
+
+The third question is what limits the hubs' 250,000 entries per second: the window, one thread, or the sum of their work. With 15 hubs on 32 cores, each view thread waited
+for a core three times as long as it ran. The answer needs the 15 hubs' machines, but no camp's link: 300 devices share five machines.
