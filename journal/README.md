@@ -126,6 +126,7 @@ directory and give it a line here. `scripts/check_links.py` checks that.
 - [One index for cards, reports and the reconciler](ledger/posting-index.md)
 - [A device's own cards without a hub](ledger/site-index.md)
 - [Protected stock that a camp can spend, under frozen rules](ledger/site-escrow.md)
+- [Grants: holders pass shares to each other](ledger/grants.md)
 - [Wrong answers from wrong clocks, under frozen rules](ledger/wrong-clocks.md)
 
 ## The API, the commands, the console and the platforms

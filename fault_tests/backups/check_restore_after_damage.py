@@ -25,7 +25,7 @@ from fault_tests.harness.volume import flip_bit
 
 def check_restore(root):
     hub, *_ = hubs = start_proxied_hubs(root, 3)
-    device = start_site_device(root, "tablet", hub)
+    device = start_site_device(root, "tablet", hub, site="road")
     hub.confirm_operations({"type": "site.set", "site": "north", "escrow_owner": hub.name})
     issue = grant_share(hub, device)
     wait_for_automatic_writes(*hubs, device)

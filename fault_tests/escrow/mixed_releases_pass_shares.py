@@ -40,4 +40,4 @@ def run_test(fleet):
     )
 
 
-run_fleet_scenario(run_test, select_binary("hub"))
+run_fleet_scenario(run_test, select_binary("hub"), init_arguments=["--rules-version", "6"])

@@ -22,4 +22,6 @@ def run_test(fleet):
     check_condition(status == 200, f"the owner issues 10 of 100 units: {body}")
 
 
-run_fleet_scenario(run_test, OLD_BINARIES["0.4.0"] if IS_CONTROL else BINARY, OLD_BINARIES["0.4.0"])
+run_fleet_scenario(
+    run_test, OLD_BINARIES["0.4.0"] if IS_CONTROL else BINARY, OLD_BINARIES["0.4.0"], ["--rules-version", "6"]
+)

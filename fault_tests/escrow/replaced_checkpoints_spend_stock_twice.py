@@ -19,7 +19,7 @@ from fault_tests.harness.waiting import CONNECTION_ERRORS, poll_until, wait_unti
 
 def check_damage(root):
     hub, *other_hubs = hubs = start_proxied_hubs(root, 3)
-    device = start_site_device(root, "tablet", hub)
+    device = start_site_device(root, "tablet", hub, site="road")
     hub.confirm_operations({"type": "site.set", "site": "north", "escrow_owner": hub.name})
     issue = grant_share(hub, device)
     for node in other_hubs:

@@ -35,7 +35,7 @@ def run_test(fleet):
     types = [
         item["operation"]["type"] for item in hub.list_items("/v1/history", **{"from": start}) if item.get("operation")
     ]
-    counts = {name: types.count(name) for name in ("stock.reserve", "stock.release")}
+    counts = {name: types.count(name) for name in set(types) if name.startswith(("stock.re", "escrow."))}
     for node in (hub, tablet):
         status = node.get_json("/v1/status")
         print(node.name, {field: status.get(field) for field in ("problems", "warnings", "notices")})

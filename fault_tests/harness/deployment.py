@@ -85,9 +85,9 @@ def disconnect_device(device):
     wait_until(lambda: not device.get_status()["peers"], f"the end of the links of {device.name}")
 
 
-def start_site_device(root, name, hub, **options):
-    """Starts a device that is limited to the site `north`."""
-    device = start_proxied_device(root, name, [hub], site="north", **options)
+def start_site_device(root, name, hub, site="north", **options):
+    """Starts a device that is limited to the site `north`. Its LAN is `site`; with another, a hub owner keeps a part."""
+    device = start_proxied_device(root, name, [hub], site=site, **options)
     hub.confirm_operations({"type": "member.set_sites", "member": name, "sites": ["north"]})
     return device
 

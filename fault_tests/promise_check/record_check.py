@@ -606,7 +606,14 @@ class Checker:
             and all(operation.get(field) == issue.get(field) for field in ("site", "item", "lot"))
         }
         names = {issue["reservation"]} if "reservation" in issue else share_names
-        return any(release["reservation"] in names for release in self.list_unseen_operations(entry, "stock.release"))
+        return any(
+            release["reservation"] in names for release in self.list_unseen_operations(entry, "stock.release")
+        ) or any(
+            "reservation" not in issue
+            and release["holder"] == entry["writer"]
+            and all(release.get(field) == issue.get(field) for field in ("site", "item", "lot"))
+            for release in self.list_unseen_operations(entry, "escrow.return")
+        )
 
     def explain_lost_site(self, entry, sites):
         """Explains `site_not_allowed` for an outflow that passed the precheck, and that changes the stock of `sites`.
@@ -755,6 +762,16 @@ class Checker:
                 | "stock.reconcile"
                 | "conflict.correct"
                 | "escrow.transfer"
+                | "escrow.request"
+                | "escrow.acknowledge"
+                | "escrow.loss"
+                | "escrow.recount"
+                | "escrow.divide"
+                | "escrow.grant"
+                | "escrow.return"
+                | "escrow.demand"
+                | "escrow.offer"
+                | "escrow.accept"
                 | "clock.verify"
             ):
                 return True

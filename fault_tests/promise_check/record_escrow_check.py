@@ -4,6 +4,8 @@ import collections
 
 from fault_tests.promise_check import record_labels as labels
 
+GRANTING_TYPES = ("stock.reserve", "escrow.divide", "escrow.grant")
+
 
 class EscrowChecker:
     def __init__(self, checker):
@@ -17,7 +19,7 @@ class EscrowChecker:
         self.revoked_grants = {
             entry["operation"].get("lot")
             for entry in checker.history
-            if entry["reason"] == "writer_revoked" and (entry.get("operation") or {}).get("type") == "stock.reserve"
+            if entry["reason"] == "writer_revoked" and (entry.get("operation") or {}).get("type") in GRANTING_TYPES
         }
 
     def iterate_takeovers(self):
@@ -32,6 +34,8 @@ class EscrowChecker:
             # A transfer with a `note` transfers nothing.
             if operation["type"] == "escrow.transfer" and "note" not in operation:
                 target = operation["previous_owner"], operation.get("site"), None
+            elif operation["type"] == "escrow.return":
+                target = operation["holder"], operation["site"], operation.get("lot", "")
             else:
                 target = operation["type"] == "stock.release" and shares.get(operation["reservation"])
             if target and target[0] != entry["writer"]:

@@ -91,7 +91,8 @@ def corrupt_administration(data, baseline):
     next(
         entry
         for entry in history
-        if (entry.get("operation") or {}).get("type") == "stock.reserve" and "note" not in entry["operation"]
+        if (entry.get("operation") or {}).get("type") in ("stock.reserve", "escrow.divide")
+        and "note" not in entry["operation"]
     )["operation"] = {
         "type": "item.set",
         "item": "protected",

@@ -1,12 +1,10 @@
 """operations.md, "A site with no link" and "Lost writes": a wiped device of such a site regains its protected stock.
 
-The device is wiped, and gets its view from a bundle. A new lot arrives, of which it gets a share. Four round trips of
+The device is wiped, and gets its view from a bundle. A new lot arrives, all of which becomes its share. Four round trips of
 bundles and `kumo storage acknowledge-loss` follow. With --control, the device has a link to the hub for a moment.
-With --owner, the site has its default escrow owner, which is the device.
 """
 
 import shutil
-import sys
 import time
 
 from fault_tests.harness.deployment import (
@@ -33,8 +31,6 @@ def exchange_bundles(root, hub, device):
 def check_wipe(root):
     (hub,) = start_proxied_hubs(root)
     device = start_site_device(root, "tablet", hub)
-    if "--owner" not in sys.argv:
-        hub.confirm_operations({"type": "site.set", "site": "north", "escrow_owner": hub.name})
     grant_share(hub, device)
     shutil.rmtree(device.stop_process().data_directory)
     device.set_connected(IS_CONTROL)

@@ -34,7 +34,7 @@ def restart_hubs(generator, hubs, device):
 def check_damage(root):
     generator = random.Random(SEED)
     hubs = start_proxied_hubs(root, 3)
-    device = start_proxied_device(root, "tablet", hubs, site="north")
+    device = start_proxied_device(root, "tablet", hubs, site="road")
     hubs[0].confirm_operations({"type": "member.set_sites", "member": device.name, "sites": ["north"]})
     hubs[0].confirm_operations({"type": "site.set", "site": "north", "escrow_owner": hubs[0].name})
     grant_share(hubs[0], device)

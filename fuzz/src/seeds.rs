@@ -70,8 +70,20 @@ pub(crate) const LATER_OPERATIONS: [&str; 19] = [
     r#"{"type":"entry.reverse","id":"00000000000000000000000000000000:3"}"#,
     r#"{"type":"clock.verify"}"#,
 ];
-/// Only a node writes this type.
-const ESCROW_TRANSFER: &str = r#"{"type":"escrow.transfer","site":"north","previous_owner":"2","owner":"1","previous_grant":0}"#;
+/// Only a node writes these types.
+const ESCROW_OPERATIONS: [&str; 11] = [
+    r#"{"type":"escrow.transfer","site":"north","previous_owner":"2","owner":"1","previous_grant":0}"#,
+    r#"{"type":"escrow.request","own_site":"north","sites":["south"],"claimed_grant":0}"#,
+    r#"{"type":"escrow.acknowledge","item":"rice"}"#,
+    r#"{"type":"escrow.loss","site":"north","member":"0","checkpoint_count":1}"#,
+    r#"{"type":"escrow.recount","site":"north","item":"rice","cause":"removal"}"#,
+    r#"{"type":"escrow.divide","site":"north","item":"rice","shares":[{"holder":"0","quantity":4},{"holder":"1","quantity":4}]}"#,
+    r#"{"type":"escrow.demand","site":"north","item":"rice","quantity":6}"#,
+    r#"{"type":"escrow.offer","site":"north","item":"rice","member":"0","demand":1,"deadline_ms":5000}"#,
+    r#"{"type":"escrow.accept","site":"north","item":"rice","shares":[{"holder":"1","quantity":2}]}"#,
+    r#"{"type":"escrow.grant","site":"north","item":"rice","shares":[{"holder":"0","quantity":2}]}"#,
+    r#"{"type":"escrow.return","site":"north","item":"rice","holder":"0","quantity":1}"#,
+];
 
 /// A report of chosen legacy rows: one with a value, and one without.
 const LEGACY_REPORT: &[u8] = b"\x02\x02\x01a\x01\x01v\x01b\x00";
@@ -80,7 +92,7 @@ const LEGACY_REPORT: &[u8] = b"\x02\x02\x01a\x01\x01v\x01b\x00";
 pub fn generate_seeds() -> BTreeMap<&'static str, Vec<Vec<u8>>> {
     let mut network = run_sample_network(DEFAULT_CONFIRMER_COUNT);
     let operations = OPERATIONS.map(|json| parse_operation(json.as_bytes()).unwrap());
-    let all_json = [&OPERATIONS[..], &LATER_OPERATIONS, &[ESCROW_TRANSFER]].concat();
+    let all_json = [&OPERATIONS[..], &LATER_OPERATIONS, &ESCROW_OPERATIONS].concat();
     let parse = |json: &&str| parse_recorded_operation(json.as_bytes()).unwrap();
     let all_operations = Vec::from_iter(all_json.iter().map(parse));
     let runs = [1, 20, 120].map(|entry_count| sign_runs(&operations, entry_count));

@@ -282,9 +282,9 @@ impl Application for Ledger {
         input: &PlanInput<'_>,
         operations: &[Vec<u8>],
     ) -> Result<Vec<Shortage>, ViewError> {
-        match input.writer.rules_version {
-            ..RULES_VERSION_6 => Ok(Vec::new()),
-            _ => crate::escrow::list_shortages(input, operations),
+        match crate::Addition::Grants.is_in(input.writer.rules_version) {
+            true => crate::escrow::list_shortages(input, operations),
+            false => Ok(Vec::new()),
         }
     }
 

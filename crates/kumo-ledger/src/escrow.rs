@@ -4,8 +4,11 @@
 //! that does so may stay unsent for days, so a member that regains the role returns its shares and renews its escrows.
 //! So does one that has lost data. Either may have spent goods in writes that nobody has, so their rows need a recount.
 
+mod balance;
 mod demands;
 mod division;
+mod encoding;
+mod grants;
 mod holders;
 mod policies;
 mod protected_sites;
@@ -20,34 +23,26 @@ use std::ops::ControlFlow;
 use std::rc::Rc;
 
 use kumo_chain::{Membership, Periods};
-use kumo_log::field::{write_bytes, write_integer};
 use kumo_view::{PlanCache, PlanInput, Restriction, Rows, Shortage, ViewError, Writer};
 
-use self::division::{Division, OwnerPart};
+use self::division::Division;
+pub(crate) use self::encoding::{
+    ACKNOWLEDGEMENT_NOTE, HOLDER_LOSS_NOTE, LOSS_NOTE, RELEASE_NOTE, REMOVAL_NOTE, REQUEST_NOTE,
+};
 use self::holders::WriterIndex;
 use self::policies::Policies;
-use self::protected_sites::EarlyRows;
 pub(crate) use self::protected_sites::observe_sites;
 use self::protection::MemberHistories;
-pub(crate) use self::protection::{
-    ACKNOWLEDGEMENT_NOTE, Obstacle, REMOVAL_NOTE, ReplacedLimits, find_obstacle,
-};
-pub(crate) use self::requests::REQUEST_NOTE;
-pub(crate) use self::transfers::LOSS_NOTE;
-use crate::operation::SiteList;
+pub(crate) use self::protection::{Obstacle, ReplacedLimits, find_obstacle};
+use crate::operation::{RecountCause, Share, SiteList};
 use crate::rows::{
     LotRow, Reservation, SHARE_PREFIX, StockKey, StockRow, Table, decode_key, decode_record,
     format_share_name,
 };
-use crate::{SECONDS_PER_DAY, tag};
+use crate::{Addition, SECONDS_PER_DAY};
 
 /// If more unlimited devices than this could use a site, only those that request its shares get any.
 const MAX_UNLIMITED_HOLDER_COUNT: usize = 64;
-/// The `note` of a planned release. Its rejection is no conflict, and it may state the quantity to return.
-pub(crate) const RELEASE_NOTE: &[u8] = b"automatic release of an unusable share";
-/// The `note` of an adjustment by 0 for a named reservation that its writer may have spent in lost writes.
-pub(crate) const HOLDER_LOSS_NOTE: &[u8] =
-    b"automatic recount request: the holder of a reservation was restored or reinstated";
 /// The next call plans the transfers, reservations and releases beyond this number.
 const MAX_OPERATION_COUNT: usize = 1000;
 
@@ -96,29 +91,29 @@ pub(crate) fn plan_request(
     refused_entry: &[u8],
 ) -> Result<Option<Vec<u8>>, ViewError> {
     let policies = Policies::load(rows, membership)?;
-    Planner::new(rows, membership, &policies, writer).plan_request(site, refused_entry, None)
+    Planner::new(rows, membership, &policies, writer).plan_request(site, refused_entry)
 }
 
-/// Like [`plan_shares`], for the sites that have changed and that the node owns, works at or sees a demand of. It reads
-/// no reservation of another site.
+/// Like [`plan_shares`], for the sites that have changed and that the node owns or works at. It reads no reservation of
+/// another site. It also states and answers demands.
 pub(crate) fn plan_changed_sites(
     input: &PlanInput<'_>,
     shortages: &[Shortage],
     cache: &mut PlanCache,
 ) -> Result<Vec<Vec<u8>>, ViewError> {
     run_planner(input, |planner| {
-        let request = planner.plan_request(input.site, &[], Some(shortages))?;
+        let request = planner.plan_request(input.site, &[])?;
         let (mut operations, policies) = (Vec::from_iter(request), planner.policies);
         let transfers = planner.plan_transfers(input.writer.is_admin)?;
-        if !transfers.is_empty() {
-            operations.extend(transfers);
+        let demand_steps = planner.plan_demands(shortages)?;
+        if !transfers.is_empty() || !demand_steps.is_empty() {
+            operations.extend(demand_steps.into_iter().chain(transfers));
             return Ok(operations);
         }
         operations.extend(planner.plan_acknowledgements()?);
         let owned_sites = planner.list_owned_sites()?;
         let limit = (policies.member_sites.get(planner.writer)).map(|sites| SiteList(sites));
-        let sites = (owned_sites.iter().chain(policies.demands.keys()))
-            .map(Vec::as_slice)
+        let sites = (owned_sites.iter().map(Vec::as_slice))
             .chain(limit.unwrap_or_default().iter())
             .chain(policies.find_own_site(planner.writer));
         for site in BTreeSet::from_iter(sites) {
@@ -139,8 +134,8 @@ pub(crate) fn plan_changed_sites(
             if is_owner {
                 operations.extend(planner.plan_refills(site)?);
             }
-            // The hash omits the acknowledgements that a site waits for.
-            if operations.len() == old_length && !planner.has_obstacle.take() {
+            // The hash omits the acknowledgements and the demands that a site waits for.
+            if !planner.is_waiting.take() && operations.len() == old_length {
                 cache.insert(site.to_vec(), hash);
             }
         }
@@ -153,7 +148,7 @@ pub(crate) fn list_shortages(
     input: &PlanInput<'_>,
     entries: &[Vec<u8>],
 ) -> Result<Vec<Shortage>, ViewError> {
-    run_planner(input, |planner| planner.list_shortages(entries, input.site))
+    run_planner(input, |planner| planner.list_shortages(entries))
 }
 
 /// Returns each item that is or was protected, with its [version](crate::rows::ProtectionRow::version).
@@ -211,14 +206,14 @@ struct Planner<'a> {
     writer_index: OnceCell<WriterIndex<'a>>,
     /// By item.
     member_histories: RefCell<BTreeMap<Vec<u8>, Rc<MemberHistories<'a>>>>,
-    /// By the [checkpoint count](crate::rows::ProtectionRow::checkpoint_count) of a protection.
-    early_rows: RefCell<BTreeMap<u64, EarlyRows>>,
-    /// Set when [`Self::plan_refills`] skips an item for an [`Obstacle`].
-    has_obstacle: Cell<bool>,
+    /// Set when a plan skips an item for an [`Obstacle`], or a row for a demand.
+    is_waiting: Cell<bool>,
     /// The grants to `writer` before this checkpoint count are obsolete.
     role_start: u64,
     now_ms: u64,
+    rules_version: u32,
     has_rules_6: bool,
+    has_grants: bool,
 }
 
 impl<'a> Planner<'a> {
@@ -237,11 +232,12 @@ impl<'a> Planner<'a> {
             conflicted_rows: OnceCell::new(),
             writer_index: OnceCell::new(),
             member_histories: RefCell::default(),
-            early_rows: RefCell::default(),
-            has_obstacle: Cell::new(false),
+            is_waiting: Cell::new(false),
             role_start: 0,
             now_ms: 0,
+            rules_version: writer.rules_version,
             has_rules_6: writer.rules_version >= crate::RULES_VERSION_6,
+            has_grants: Addition::Grants.is_in(writer.rules_version),
         }
     }
 
@@ -259,15 +255,12 @@ impl<'a> Planner<'a> {
         Ok(sites)
     }
 
-    /// Hashes the protected rows of `site`, its demands, its owner and its holders.
+    /// Hashes the protected rows of `site`, its owner and its holders.
     fn hash_site(&self, site: &[u8]) -> Result<u64, ViewError> {
         let (mut hasher, policies) = (xxhash_rust::xxh3::Xxh3Default::new(), self.policies);
-        (
-            policies.get_owner(site),
-            policies.demands.get(site),
-            self.list_holders(site),
-        )
-            .hash(&mut hasher);
+        let holders = self.list_holders(site);
+        let owner_part = self.select_owner_part(site, &holders);
+        (policies.get_owner(site), owner_part, holders).hash(&mut hasher);
         for item in &policies.protected_items {
             let prefix = Table::Stock.encode_key(&[site, item, b""]);
             scan_prefix(self.rows, &prefix, |key, value| {
@@ -295,16 +288,28 @@ impl<'a> Planner<'a> {
         })
     }
 
-    /// Like [`Self::visit_rows`], for those that have unreserved stock.
-    fn visit_unreserved_rows<'b>(
+    /// Like [`Self::visit_rows`], for those with unreserved stock that a member may have spent before the loss that the
+    /// [`Table::OwnerLoss`] row `loss_site` records.
+    fn visit_doubtful_rows<'b>(
         &self,
-        site: &[u8],
+        [site, loss_site]: [&[u8]; 2],
         items: impl IntoIterator<Item = &'b Vec<u8>>,
-        mut visit: impl FnMut(StockKey<'_>, &StockRow) -> Result<(), ViewError>,
+        mut visit: impl FnMut(StockKey<'_>, &StockRow),
     ) -> Result<(), ViewError> {
-        self.visit_rows(site, items, |stock, row| match row.unreserved_quantity() {
-            0 => Ok(()),
-            _ => visit(stock, row),
+        let read_count = |table: Table, names: &[&[u8]]| {
+            let value = self.rows.get(&table.encode_key(names))?;
+            Ok::<Option<u64>, ViewError>(value.as_deref().map(decode_record).transpose()?)
+        };
+        let loss_count = read_count(Table::OwnerLoss, &[loss_site])?.unwrap_or(u64::MAX);
+        self.visit_rows(site, items, |stock, row| {
+            // The rules record the age only while the item is protected.
+            if row.unreserved_quantity() > 0
+                && !(self.policies.protected_items.contains(stock.item)
+                    && read_count(Table::UnreservedSince, &stock.names())? >= Some(loss_count))
+            {
+                visit(stock, row);
+            }
+            Ok(())
         })
     }
 
@@ -317,17 +322,20 @@ impl<'a> Planner<'a> {
             &Table::Reservation.encode_key(&[SHARE_PREFIX.as_bytes()]),
             |key, value| {
                 let share @ Reservation { holder, stock, .. } = Reservation::decode(value)?;
-                let quantity = if holder == self.writer.as_bytes() {
+                let is_own = holder == self.writer.as_bytes();
+                let is_abandoned = !is_own
+                    && (is_admin || self.is_owner(stock))
+                    && !self.membership.can_write(&String::from_utf8_lossy(holder));
+                if !(is_own || is_abandoned)
+                    || decode_key(key)? != [format_share_name(holder, stock)]
+                {
+                    return Ok(());
+                } else if is_own {
                     let holders = (site_holders.entry(stock.site.to_vec()))
                         .or_insert_with(|| self.list_holders(stock.site));
-                    self.compute_returned_quantity(&share, holders)?
+                    operations.extend(self.plan_own_share(&share, holders)?);
                 } else {
-                    let is_abandoned = (is_admin || self.is_owner(stock))
-                        && !self.membership.can_write(&String::from_utf8_lossy(holder));
-                    share.quantity * u64::from(is_abandoned)
-                };
-                if quantity > 0 && decode_key(key)? == [format_share_name(holder, stock)] {
-                    operations.push(encode_release(&share, quantity));
+                    operations.push(self.encode_release(&share, share.quantity));
                 }
                 Ok(())
             },
@@ -343,9 +351,8 @@ impl<'a> Planner<'a> {
                 && let Some(value) = self.read_share_value(self.writer, stock)?
                 && let share = Reservation::decode(&value)?
                 && (share.holder, share.stock) == (self.writer.as_bytes(), stock)
-                && let quantity @ 1.. = self.compute_returned_quantity(&share, &holders)?
             {
-                operations.push(encode_release(&share, quantity));
+                operations.extend(self.plan_own_share(&share, &holders)?);
             }
             Ok(())
         })?;
@@ -375,43 +382,50 @@ impl<'a> Planner<'a> {
                     Table::OwnerLoss.encode_key(&[stock.site, stock.item, stock.lot, holder])
                 && !self.covers_loss(self.rows.get(&key)?, self.writer)?
             {
-                operations.insert(encode_recount_request(stock, HOLDER_LOSS_NOTE));
+                operations.insert(self.encode_recorded_recount(stock, RecountCause::HolderLoss));
             }
             Ok(())
         })?;
         Ok(Vec::from_iter(operations))
     }
 
-    /// Returns what this node must return of its `share`, for a demand or so that its row can be divided among `holders`.
+    /// Returns the operations with which this node gives up what it may not keep of its `share`, whose row has `holders`.
+    fn plan_own_share(
+        &self,
+        share: &Reservation<'_>,
+        holders: &[&str],
+    ) -> Result<Vec<Vec<u8>>, ViewError> {
+        let stock = share.stock;
+        let quantity = if !self.policies.protected_items.contains(stock.item)
+            || share.granted_at < self.role_start
+            || !self.can_draw(self.writer, stock.site)
+            || self.read_lot(stock)?.hold_count > 0
+        {
+            share.quantity
+        } else if self.has_grants {
+            return self.plan_grants(share, holders);
+        } else {
+            self.compute_returned_quantity(share, holders)?
+        };
+        Ok(Vec::from_iter(
+            (quantity > 0).then(|| self.encode_release(share, quantity)),
+        ))
+    }
+
+    /// Returns what this node returns of its `share` under rules without grants, so that the owner can refill `holders`.
     fn compute_returned_quantity(
         &self,
         share: &Reservation<'_>,
         holders: &[&str],
     ) -> Result<u64, ViewError> {
-        let stock = share.stock;
-        if !self.policies.protected_items.contains(stock.item)
-            || self.is_owner(stock) && !holders.contains(&self.writer)
-            || share.granted_at < self.role_start
-            || !self.can_draw(self.writer, stock.site)
-            || self.read_lot(stock)?.hold_count > 0
-        {
-            return Ok(share.quantity);
-        }
-        let row = self.read_stock(stock)?;
-        if let Some(demand) = self
-            .find_demand(stock, &row)
-            .filter(|_| !row.needs_recount())
-        {
-            return Ok(self
-                .compute_demanded_quantity(demand, &row)?
-                .min(share.quantity));
-        } else if !holders.contains(&self.writer) {
+        let (stock, row) = (share.stock, self.read_stock(share.stock)?);
+        if !holders.contains(&self.writer) {
             // An owner on release 0.3.0 selects other holders, and would grant it again.
-            return Ok(share.quantity * u64::from(self.has_rules_6));
+            return Ok(share.quantity * u64::from(self.has_rules_6 || self.is_owner(stock)));
         } else if row.needs_recount() {
             return Ok(0);
         }
-        let division = self.divide_row(stock, &row, holders)?;
+        let division = self.divide_row(stock, &row, holders, &self.read_shares(stock, holders)?);
         Ok(match division.compute_excess(share.quantity) {
             0 => 0,
             excess if self.has_rules_6 => excess,
@@ -420,7 +434,7 @@ impl<'a> Planner<'a> {
         })
     }
 
-    /// Serves the demands of `site`, and refills each other share there that has less than half of an equal part of its row.
+    /// Divides the unreserved stock of `site`, or refills each share there that has less than half of an equal part of its row.
     fn plan_refills(&self, site: &[u8]) -> Result<Vec<Vec<u8>>, ViewError> {
         let (holders, mut operations) = (self.list_holders(site), Vec::new());
         for item in &self.policies.protected_items {
@@ -432,79 +446,50 @@ impl<'a> Planner<'a> {
             if rows.is_empty() {
                 continue;
             } else if let Some(obstacle) = self.find_obstacle(site, item)? {
-                self.has_obstacle.set(true);
+                self.is_waiting.set(true);
                 // Several items may wait for the same notice.
                 let recounts = self.plan_recounts(site, item, obstacle)?;
                 let is_repeated = recounts.len() == 1 && operations.contains(&recounts[0]);
                 operations.extend(recounts.into_iter().filter(|_| !is_repeated));
                 continue;
             }
-            let mut stamp = (self.find_pending_protection(site, item)?).map(|row| row.stamp);
+            let mut stamp = self.find_wait_stamp(site, item)?;
             for (lot, row) in &rows {
                 let stock = StockKey { site, item, lot };
                 if row.unreserved_quantity() == 0 || !self.is_divisible(stock, row)? {
                     continue;
                 }
-                let mut refills = self.list_refills(stock, row, &holders)?;
-                // Only a grant ends a protection's wait, whose check is slow. The next plan returns this one.
-                if stamp.is_some()
-                    && refills.is_empty()
-                    && self.policies.find_own_site(self.writer) == Some(site)
-                {
-                    refills.push((self.writer, 1));
-                }
-                for (holder, quantity) in refills {
-                    operations.push(encode_refill(holder, stock, quantity, stamp.take()));
-                }
+                let shares = match self.has_grants {
+                    true => self.list_divided_shares(stock, row, &holders)?,
+                    false => self.list_refills(stock, row, &holders)?,
+                };
+                operations.extend(self.encode_division(stock, shares, &mut stamp));
             }
         }
         Ok(operations)
     }
 
-    /// Returns each member whose share of `row` the owner increases, and by how much.
+    /// Returns what the owner adds to the shares of `row` under rules without grants.
     fn list_refills(
         &self,
         stock: StockKey<'_>,
         row: &StockRow,
         holders: &[&'a str],
-    ) -> Result<Vec<(&'a str, u64)>, ViewError> {
-        let mut refills = match self.find_demand(stock, row) {
-            Some((member, _)) if member == self.writer => Vec::new(),
-            Some((member, demand)) => {
-                // A part would not let the write pass, and would be lost to the site if its writer then left.
-                let lack = self.compute_lack(member, demand)?;
-                Vec::from_iter((lack <= row.unreserved_quantity()).then_some((member, lack)))
-            }
-            None => {
-                let quantities = self.divide_row(stock, row, holders)?.list_refills();
-                Vec::from_iter(holders.iter().copied().zip(quantities))
-            }
-        };
-        refills.retain(|&(_, quantity)| quantity > 0);
-        Ok(refills)
+    ) -> Result<Vec<Share<'a>>, ViewError> {
+        let division = self.divide_row(stock, row, holders, &self.read_shares(stock, holders)?);
+        Ok(list_shares(holders, &division.list_refills()))
     }
 
+    /// `shares` are those of `holders`.
     fn divide_row(
         &self,
         stock: StockKey<'_>,
         row: &StockRow,
         holders: &[&str],
-    ) -> Result<Division, ViewError> {
-        let shares = holders.iter().map(|holder| self.read_share(holder, stock));
-        let has_limited_holder =
-            (holders.iter()).any(|holder| self.policies.member_sites.contains_key(*holder));
-        let owner_part = match self.is_owner_at_site(stock.site) {
-            _ if holders.contains(&self.policies.get_owner(stock.site)) => OwnerPart::Never,
-            true => OwnerPart::Always,
-            // A default owner does not work at a site that has its own members.
-            false if has_limited_holder => OwnerPart::Never,
-            false => OwnerPart::AfterHolders,
-        };
-        Ok(Division::new(
-            row,
-            shares.collect::<Result<_, _>>()?,
-            owner_part,
-        ))
+        shares: &[u64],
+    ) -> Division {
+        let owner_part = self.select_owner_part(stock.site, holders);
+        Division::new(row, shares.to_vec(), owner_part)
     }
 
     fn can_draw(&self, member: &str, site: &[u8]) -> bool {
@@ -548,60 +533,22 @@ impl<'a> Planner<'a> {
         let share = value.as_deref().map(Reservation::decode).transpose()?;
         Ok(share.map_or(0, |share| share.quantity))
     }
-}
 
-fn encode_recount_request(stock: StockKey<'_>, note: &[u8]) -> Vec<u8> {
-    let mut bytes = Vec::new();
-    write_integer(&mut bytes, tag::STOCK_ADJUST, 0);
-    write_stock_key(&mut bytes, stock);
-    write_integer(&mut bytes, tag::DELTA, 0);
-    write_integer(&mut bytes, tag::REQUESTS_RECOUNT, 1);
-    write_bytes(&mut bytes, tag::NOTE, note);
-    bytes
-}
-
-fn write_stock_key(bytes: &mut Vec<u8>, stock: StockKey<'_>) {
-    for (field_tag, name) in [tag::SITE, tag::ITEM, tag::LOT]
-        .into_iter()
-        .zip(stock.names())
-    {
-        write_bytes(bytes, field_tag, name);
+    fn read_shares(&self, stock: StockKey<'_>, holders: &[&str]) -> Result<Vec<u64>, ViewError> {
+        (holders.iter().map(|holder| self.read_share(holder, stock))).collect()
     }
 }
 
-fn encode_operation(type_tag: u8, reservation: &str) -> Vec<u8> {
-    let mut bytes = Vec::new();
-    tag::write_type(&mut bytes, type_tag, 0);
-    write_bytes(&mut bytes, tag::RESERVATION, reservation.as_bytes());
-    bytes
-}
-
-fn encode_release(share: &Reservation<'_>, quantity: u64) -> Vec<u8> {
-    let name = format_share_name(share.holder, share.stock);
-    let mut bytes = encode_operation(tag::STOCK_RELEASE, &name);
-    if quantity < share.quantity {
-        write_integer(&mut bytes, tag::COUNTER, quantity);
-    }
-    write_bytes(&mut bytes, tag::NOTE, RELEASE_NOTE);
-    bytes
-}
-
-/// `protection_stamp` tells the precheck that this protection has no [`Obstacle`] at the site.
-fn encode_refill(
-    holder: &str,
-    stock: StockKey<'_>,
-    quantity: u64,
-    protection_stamp: Option<u64>,
-) -> Vec<u8> {
-    let mut bytes = encode_operation(
-        tag::STOCK_RESERVE,
-        &format_share_name(holder.as_bytes(), stock),
-    );
-    write_stock_key(&mut bytes, stock);
-    write_integer(&mut bytes, tag::QUANTITY, quantity);
-    write_bytes(&mut bytes, tag::MEMBER, holder.as_bytes());
-    protection_stamp.inspect(|&stamp| write_integer(&mut bytes, tag::COUNTER, stamp));
-    bytes
+/// Returns each of `holders` that has one of `quantities`.
+fn list_shares<'a>(holders: &[&'a str], quantities: &[u64]) -> Vec<Share<'a>> {
+    let shares = holders
+        .iter()
+        .zip(quantities)
+        .map(|(holder, &quantity)| Share {
+            holder: holder.as_bytes(),
+            quantity,
+        });
+    Vec::from_iter(shares.filter(|share| share.quantity > 0))
 }
 
 /// Calls `visit` with each row whose key has `prefix`, until it fails.

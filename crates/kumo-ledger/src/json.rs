@@ -57,7 +57,10 @@ pub(crate) fn find_type(type_tag: u8) -> Option<&'static OperationType> {
 const SCHEMA: Schema = Schema {
     types: TYPES,
     prefix: &PREFIX_FIELDS,
-    suffix: &[define_optional("observed_clock", tag::CLOCK, Kind::Hex)],
+    suffix: &[
+        define_optional("observed_protections", tag::PROTECTIONS, Kind::Hex),
+        define_optional("observed_clock", tag::CLOCK, Kind::Hex),
+    ],
     is_well_formed,
 };
 
@@ -124,6 +127,23 @@ const OPTIONAL_SITE: Field = SITE.into_optional();
 const PREVIOUS_OWNER: Field = MEMBER.with_name("previous_owner");
 const PREVIOUS_GRANT: Field = Field::new("previous_grant", tag::COUNTER, AMOUNT);
 const NEXT_OWNER: Field = MEMBER.with_name("owner");
+const OWN_SITE: Field = OPTIONAL_SITE.with_name("own_site");
+const REQUESTED_SITES: Field = Field::new("sites", tag::SITE_COUNT, Kind::List(&SITE));
+const CLAIMED_GRANT: Field = define_optional("claimed_grant", tag::BALANCE, AMOUNT);
+const CHECKPOINT_COUNT: Field = PREVIOUS_GRANT.with_name("checkpoint_count");
+const CAUSE: Field = Field::new_name("cause", tag::REASON);
+const SHARE_HOLDER: Field = MEMBER.with_name("holder");
+const SHARES: Field = Field::new(
+    "shares",
+    tag::LIST_LENGTH,
+    Kind::Objects {
+        fields: &[SHARE_HOLDER, QUANTITY],
+        min_length: 0,
+    },
+);
+const DEMANDED_QUANTITY: Field = Field::new("quantity", tag::QUANTITY, AMOUNT);
+const DEMAND: Field = PREVIOUS_GRANT.with_name("demand");
+const DEADLINE: Field = Field::new("deadline_ms", tag::BALANCE, AMOUNT);
 
 const COUNT_ID: Field = Field::from_observations(&[OBSERVED_COUNT_ID.into_optional()]);
 /// These rules identify a count by its number in the writer period, so `observed_count_id` needs no bytes.
@@ -228,6 +248,16 @@ const TYPES: &[OperationType] = &[
     define_type!("member.set_sites", MEMBER_SET_SITES: MEMBER SITES).with_check(check_note),
     define_type!("site.set", SITE_SET: SITE NAME ESCROW_OWNER),
     define_type!("escrow.transfer", ESCROW_TRANSFER: OPTIONAL_SITE PREVIOUS_OWNER NEXT_OWNER PREVIOUS_GRANT).with_check(check_automatic_type),
+    define_type!("escrow.request", ESCROW_REQUEST: OWN_SITE REQUESTED_SITES CLAIMED_GRANT).with_check(check_automatic_type),
+    define_type!("escrow.acknowledge", ESCROW_ACKNOWLEDGE: ITEM).with_check(check_automatic_type),
+    define_type!("escrow.loss", ESCROW_LOSS: OPTIONAL_SITE MEMBER CHECKPOINT_COUNT).with_check(check_automatic_type),
+    define_type!("escrow.recount", ESCROW_RECOUNT: SITE ITEM LOT CAUSE).with_check(check_automatic_type),
+    define_type!("escrow.divide", ESCROW_DIVIDE: SITE ITEM LOT SHARES).with_check(check_automatic_type),
+    define_type!("escrow.grant", ESCROW_GRANT: SITE ITEM LOT SHARES).with_check(check_automatic_type),
+    define_type!("escrow.return", ESCROW_RETURN: SITE ITEM LOT SHARE_HOLDER QUANTITY).with_check(check_automatic_type),
+    define_type!("escrow.demand", ESCROW_DEMAND: SITE ITEM LOT DEMANDED_QUANTITY).with_check(check_automatic_type),
+    define_type!("escrow.offer", ESCROW_OFFER: SITE ITEM LOT MEMBER DEMAND DEADLINE).with_check(check_automatic_type),
+    define_type!("escrow.accept", ESCROW_ACCEPT: SITE ITEM LOT SHARES).with_check(check_automatic_type),
     define_type!("clock.verify", CLOCK_VERIFY:).with_check(check_automatic_type),
     // After the list, a note could not be told from that of the last operation.
     OperationType { name: "batch", tag: tag::BATCH, fields: &[NOTE, OPERATOR, OPERATIONS], check_members: None },

@@ -19,14 +19,15 @@ use crate::{json, tag};
 pub(crate) fn list_member_names(bytes: &[u8]) -> Vec<String> {
     let operations = decode_operations(bytes).unwrap_or_default().into_iter();
     let names = operations.flat_map(|operation| match operation.action {
-        Action::Reserve { holder, .. } => [holder, None],
+        Action::Reserve { holder, .. } => Vec::from_iter(holder),
         Action::ChangeTask(_, TaskChange::HandOff(member))
-        | Action::SetPolicy(Policy::SetMemberSites { member, .. }) => [Some(member), None],
-        Action::SetPolicy(Policy::SetSite(_, row)) => [row.escrow_owner, None],
-        Action::TransferEscrow { from, to, .. } => [Some(from), Some(to)],
-        _ => [None, None],
+        | Action::SetPolicy(Policy::SetMemberSites { member, .. }) => vec![member],
+        Action::SetPolicy(Policy::SetSite(_, row)) => Vec::from_iter(row.escrow_owner),
+        Action::TransferEscrow { from, to, .. } => vec![from, to],
+        Action::Escrow(action) => action.list_members(),
+        _ => Vec::new(),
     });
-    Vec::from_iter((names.flatten()).map(|name| String::from_utf8_lossy(name).into_owned()))
+    Vec::from_iter(names.map(|name| String::from_utf8_lossy(name).into_owned()))
 }
 
 /// Returns the text of a field that holds a name. A key is a program's identifier, and stays exact.

@@ -28,6 +28,17 @@ pub const LAST_TYPE: u8 = ESCROW_TRANSFER;
 // `write_type` encodes them.
 pub use kumo_schema::{EXTENDED_TYPE, FIRST_EXTENDED_TYPE, TYPE, write_type};
 
+pub const ESCROW_REQUEST: u8 = 0xc0;
+pub const ESCROW_ACKNOWLEDGE: u8 = 0xc1;
+pub const ESCROW_LOSS: u8 = 0xc2;
+pub const ESCROW_RECOUNT: u8 = 0xc3;
+pub const ESCROW_DIVIDE: u8 = 0xc4;
+pub const ESCROW_GRANT: u8 = 0xc5;
+pub const ESCROW_RETURN: u8 = 0xc6;
+pub const ESCROW_DEMAND: u8 = 0xc7;
+pub const ESCROW_OFFER: u8 = 0xc8;
+pub const ESCROW_ACCEPT: u8 = 0xc9;
+
 // Integers that a client sets.
 pub const OCCURRED_AT: u8 = 0x24;
 pub const DATE: u8 = OCCURRED_AT;
@@ -55,5 +66,7 @@ pub const REASON: u8 = 0x50;
 pub const UNIT: u8 = 0x51;
 pub const BARCODE: u8 = 0x52;
 pub const WAYBILL: u8 = 0x53;
+/// The stamps of protections that the writer had. It follows the entry's operations.
+pub const PROTECTIONS: u8 = 0x70;
 /// Evidence about the writer's clock. It may be an entry's last field, and the rules ignore it.
 pub const CLOCK: u8 = 0x54;

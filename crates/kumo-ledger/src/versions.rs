@@ -17,13 +17,23 @@ pub enum Addition {
     /// The operation types from [`FIRST_EXTENDED_TYPE`](crate::tag::FIRST_EXTENDED_TYPE) on. Without it, an entry with
     /// one is `malformed`, so their rules need no gate of their own.
     ExtendedTypes,
+    /// Holders pass shares to each other, so a share is as old as its oldest grant. The owner may reserve out of its own
+    /// share. Nodes plan the typed automatic operations.
+    Grants,
+    /// The table [`UnreservedSince`](crate::rows::Table::UnreservedSince).
+    UnreservedAge,
+    /// An entry can record protections that its writer had. A protection applies to every site, and the table
+    /// [`EarlyStock`](crate::rows::Table::EarlyStock) says which of them wait for it.
+    KnownProtections,
 }
 
 impl Addition {
     /// The first version of the rules that has it.
     pub const fn first_version(self) -> u32 {
         match self {
-            Self::ExtendedTypes => RULES_VERSION_7,
+            Self::ExtendedTypes | Self::Grants | Self::UnreservedAge | Self::KnownProtections => {
+                RULES_VERSION_7
+            }
         }
     }
 

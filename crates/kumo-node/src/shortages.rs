@@ -15,9 +15,9 @@ use tokio::time::{Instant, sleep};
 use crate::automatic_writes::PlanSource;
 use crate::{Node, NodeError, SavedEntries, WriteOptions};
 
-/// Allows three round trips to a supplier behind a satellite link.
+/// Allows the two round trips of a demand through a satellite link.
 const WAIT_TIMEOUT: Duration = Duration::from_secs(5);
-/// After a timeout, a write that needs at least as much is refused at once for this time.
+/// After a timeout, a write that needs as much, or more than was offered, is refused at once for this time.
 const FAILURE_LIFETIME: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// A larger request is not copied for a second attempt.
@@ -41,7 +41,9 @@ impl ShortageRegistry {
         let mut failures = self.failures.lock();
         failures.retain(|(_, expiry)| Instant::now() < *expiry);
         failures.iter().any(|(failure, _)| {
-            failure.key == shortage.key && failure.required_quantity <= shortage.required_quantity
+            failure.key == shortage.key
+                && shortage.required_quantity
+                    >= failure.required_quantity.min(failure.offered_quantity + 1)
         })
     }
 }
@@ -95,7 +97,7 @@ impl Node {
             let mut shortages = self.list_shortages(&operations).await;
             if shortages.is_empty()
                 || (shortages.iter()).any(|shortage| registry.has_failed(shortage))
-                || !self.may_reach_suppliers(&shortages).await
+                || !(self.get_status().await).is_ok_and(|status| !status.peers.is_empty())
             {
                 return result;
             }
@@ -124,17 +126,5 @@ impl Node {
             (source.reader.application()).list_shortages(&source.build_input(), &operations)
         });
         (task.await.ok().and_then(Result::ok)).unwrap_or_default()
-    }
-
-    async fn may_reach_suppliers(&self, shortages: &[Shortage]) -> bool {
-        self.get_status().await.is_ok_and(|status| {
-            shortages.iter().all(|shortage| {
-                (status.peers.iter()).any(|peer| {
-                    status.has_quorum
-                        || shortage.is_supplier_local
-                        || peer.name.as_ref() == Some(&shortage.supplier)
-                })
-            })
-        })
     }
 }

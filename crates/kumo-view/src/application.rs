@@ -640,17 +640,6 @@ pub trait Rows {
         self.get(key)
     }
 
-    /// Visits the entries that follow the first `checkpoint_count` checkpoints. Returns `false` instead if there are more
-    /// than `max_entry_count`, or the source lacks any.
-    fn visit_recent_entries(
-        &self,
-        _checkpoint_count: u64,
-        _max_entry_count: u64,
-        _visit: &mut crate::EntryVisitor<'_>,
-    ) -> Result<bool, ViewError> {
-        Ok(false)
-    }
-
     /// The version of the rules whose format the rows have, if their source knows it.
     fn find_rules_version(&self) -> Option<u32> {
         None

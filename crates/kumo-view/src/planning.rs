@@ -33,8 +33,6 @@ pub struct Shortage {
     pub key: Vec<u8>,
     /// What the write needs.
     pub required_quantity: u64,
-    /// The member whose node must take part.
-    pub supplier: String,
-    /// Whether that member is the writer, or works on its LAN.
-    pub is_supplier_local: bool,
+    /// What the writer has, plus what other members have offered it.
+    pub offered_quantity: u64,
 }

@@ -584,36 +584,6 @@ impl Rows for ViewReader {
         Rows::get(&self.to_confirmed(), key)
     }
 
-    fn visit_recent_entries(
-        &self,
-        checkpoint_count: u64,
-        max_entry_count: u64,
-        visit: &mut crate::EntryVisitor<'_>,
-    ) -> Result<bool, ViewError> {
-        let start = match self
-            .chain()
-            .checkpoint_count()
-            .checked_sub(checkpoint_count)
-        {
-            Some(0) => self.confirmed_length(),
-            Some(count)
-                if count <= max_entry_count && self.history().first_index() <= checkpoint_count =>
-            {
-                self.history()
-                    .load_chain(checkpoint_count)?
-                    .confirmed_length()
-            }
-            _ => return Ok(false),
-        };
-        if self.length().saturating_sub(start) > max_entry_count {
-            return Ok(false);
-        }
-        match crate::OrderedHistory::visit_entries(self, start..self.length(), visit) {
-            Err(ViewError::Pruned(_)) => Ok(false),
-            result => result.map(|()| true),
-        }
-    }
-
     fn find_rules_version(&self) -> Option<u32> {
         Some(self.rules_version())
     }

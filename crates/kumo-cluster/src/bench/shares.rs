@@ -22,7 +22,7 @@ const CAMP_COUNT: usize = 2;
 const ROW_QUANTITY: u64 = 800;
 const MEMBERS_PER_REQUEST: usize = 200;
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
-/// The time in which the running nodes acknowledge the protection, or a camp without an uplink connects its devices.
+/// The time in which the running nodes acknowledge the protection.
 const SETTLE_DURATION: Duration = Duration::from_secs(10);
 
 /// The options of `kumo bench shares`.
@@ -38,7 +38,7 @@ pub struct SharesArgs {
     /// Number of protected items, each with two lots.
     #[arg(long, default_value_t = 20, value_parser = clap::value_parser!(u16).range(1..=1000))]
     items: u16,
-    /// Makes a hub the escrow owner of the running sites too. They then keep their uplinks.
+    /// Makes a hub the escrow owner of the running sites too.
     #[arg(long)]
     hub_owner: bool,
     #[command(flatten)]
@@ -204,21 +204,14 @@ impl SharesArgs {
             wait_for_division
         )?;
 
-        print_step("each device of the last site issues a whole row");
+        print_step(
+            "each device of the last site issues a whole row, just after it has lost its uplink",
+        );
         let length = hub.get_digest().await?.length;
         cluster
             .wait_for_confirmed_length(cluster.list_nodes(), length)
             .await?;
-        if !self.hub_owner {
-            cluster.get_emulator().set_partition(&[last_camp.to_vec()]);
-            for &node in last_camp {
-                (cluster
-                    .get_client(node)
-                    .wait_for_status(|status| !status.quorum))
-                .await?;
-            }
-            sleep(SETTLE_DURATION).await;
-        }
+        cluster.get_emulator().set_partition(&[last_camp.to_vec()]);
         let (site, mut whole_row_seconds) = (&sites[sites.len() - 1], Vec::new());
         let mut receipts = Vec::new();
         for (&node, &(item, lot)) in last_camp.iter().zip(&rows) {

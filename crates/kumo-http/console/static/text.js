@@ -90,13 +90,10 @@ export function joinQuestions(...questions) {
   return questions.filter(Boolean).join(" ") || undefined;
 }
 
-/** The list of an automatic request has keywords, which start with `@`. @param {string[]} names */
+/** @param {string[]} names */
 function describeShareRequest(names) {
-  const demandIndex = names.findIndex((name) => name.startsWith("@demand "));
-  if (demandIndex >= 0)
-    return `Request more of ${isolateName(names[demandIndex + 2])} at ${isolateName(names[demandIndex + 1])}`;
-  const sites = new Set(names.filter((name) => !name.startsWith("@")));
-  return sites.size > 0 ? `Request shares at ${[...sites].map(isolateName).join(", ")}` : "Request no further shares";
+  const sites = [...new Set(names)].map(isolateName);
+  return sites.length > 0 ? `Request shares at ${sites.join(", ")}` : "Request no further shares";
 }
 
 /** Prevents right-to-left text in a name from reordering the words around it. @param {string} name */
@@ -152,6 +149,29 @@ export function describeLines(lines = []) {
 }
 
 /** @param {Operation} operation @returns {Record<string, string>} */
+function describeEscrow(operation) {
+  const goods = `${describeItem(operation)} at ${isolateName(operation.site ?? "")}`;
+  /** @type {{holder: string, quantity: number}[]} */
+  const shares = operation.shares ?? [];
+  /** @param {string} preposition */
+  const describeShares = (preposition) =>
+    shares.map(({ holder, quantity }) => `${quantity} ${preposition} ${isolateName(holder)}`).join(", ") || "nothing";
+  const member = isolateName(operation.member ?? "");
+  return {
+    "escrow.request": describeShareRequest([operation.own_site ?? [], operation.sites ?? []].flat()),
+    "escrow.acknowledge": `Acknowledge the protection of ${describeItem(operation)}`,
+    "escrow.loss": "Request a recount of earlier protected deliveries",
+    "escrow.recount": `Request a recount of ${goods}`,
+    "escrow.divide": `Divide ${goods}: ${describeShares("for")}`,
+    "escrow.grant": `Pass on a share of ${goods}: ${describeShares("to")}`,
+    "escrow.return": `Return ${operation.quantity} × ${goods} from the share of ${isolateName(operation.holder ?? "")}`,
+    "escrow.demand": operation.quantity > 0 ? `Ask for ${operation.quantity} × ${goods}` : `Stop asking for ${goods}`,
+    "escrow.offer": `${operation.deadline_ms > 0 ? "Offer" : "Stop offering"} a share of ${goods} to ${member}`,
+    "escrow.accept": `Accept shares of ${goods}: ${describeShares("from")}`,
+  };
+}
+
+/** @param {Operation} operation @returns {Record<string, string>} */
 function describePolicies(operation) {
   const sites = operation.sites?.map((/** @type {string} */ site) => isolateName(site)).join(", ") ?? "every site";
   return {
@@ -164,6 +184,7 @@ function describePolicies(operation) {
     "member.set_sites": `Allow ${isolateName(operation.member)} at ${sites || "no site"}`,
     "stock.reconcile": "Reconcile counts with concurrent movements",
     "clock.verify": "Verify the device's clock",
+    ...describeEscrow(operation),
     // These automatic entries lack the usual effect of their type.
     ...(operation.note?.startsWith("automatic acknowledgement of the protection") && {
       "item.set": `Acknowledge the protection of ${describeItem(operation)}`,

@@ -273,8 +273,8 @@ test("an admin recalls a lot and protects an item, which offline devices then re
   await tapInDialog("Save");
   await findDialog().getByText("on hold").waitFor();
   await tapInDialog("Close");
-  // The camp's only device would own all its stock.
-  hub.writeConfirmed([{ type: "site.set", site: device.site, escrow_owner: hub.name }]);
+  // Only a device that is named as the owner keeps a part of the camp's stock.
+  hub.writeConfirmed([{ type: "site.set", site: device.site, escrow_owner: depot.name }]);
   await openTab("Catalogue");
   await findButton(findRow("M20"), "Protect").tap();
   await tapInDialog("Save");

@@ -1,266 +1,276 @@
 //! Moves shares to a member whose write needs more than its own.
 //!
 //! 1. That member states a **demand** for the row.
-//! 2. The owner **repeats** it with a deadline.
-//! 3. The member copies that deadline into its demand, which proves that its write still waits.
-//! 4. Each holder returns what is missing. Once that is enough, the owner reserves it for the member.
+//! 2. Each holder that sees it answers with an **offer**, which has a deadline by the holder's clock.
+//! 3. Once the offers are enough, the member **accepts** the largest ones. That proves that its write still waits.
+//! 4. Each accepted holder grants its quantity, unless its deadline has passed. It then withdraws its offer, and a
+//!    member that still waits starts again.
 //!
-//! So only a holder reduces its share, and none does while the owner or the member is out of reach. The owner's own demand
-//! has a deadline from the start. A demand ends with its deadline, its withdrawal or any movement of the row. The row is
-//! then divided equally again. A deadline decides only where shares go, never who may spend them.
+//! So only a holder reduces its share, and none does for a member that has left, or that cannot get enough. The member
+//! withdraws its demand when its write ends. A deadline decides only where shares go, never who may spend them.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use kumo_view::{Shortage, ViewError};
 
 use super::{Planner, scan_prefix};
-use crate::names::clean_name;
-use crate::operation::{Action, decode_operations};
+use crate::operation::{Action, EscrowAction, Share, decode_operations};
 use crate::query::HeldLots;
-use crate::rows::{StockKey, StockRow, Table, decode_key};
+use crate::rows::{DemandRow, Offer, Reservation, StockKey, StockRow, Table, decode_key};
 
-/// Keeps a request within the limit of a list's length.
-const MAX_DEMAND_COUNT: usize = 200;
-/// The owner serves a demand for this long, which is as long as a write waits.
-const DEMAND_LIFETIME_MS: u64 = 5000;
-/// A holder ignores a deadline that is this old by its own clock, since the owner may have left before it could end it.
-const MAX_CLOCK_SKEW_MS: u64 = 60_000;
-
-#[derive(Clone, Hash, PartialEq)]
-pub(super) struct Demand {
-    /// The site, item and lot.
-    pub names: [Vec<u8>; 3],
-    /// Exceeds that of each open demand of the row that its writer saw. Only the greatest is served, so a demand whose
-    /// writer has gone offline blocks no other.
-    pub sequence_number: u64,
-    /// The [instance](StockRow::compute_instance) of the row for which the demand is open.
-    pub instance: u64,
-    /// The share that its writer needs, or 0 in the owner's repetition.
-    pub quantity: u64,
-    /// By the owner's clock. It is 0 in a demand before its repetition, and in a repetition that has expired.
-    pub deadline_ms: u64,
-}
-
-impl Demand {
-    fn get_stock(&self) -> StockKey<'_> {
-        build_stock_key(&self.names)
-    }
-}
+/// An offer lasts as long as a write waits.
+const OFFER_LIFETIME_MS: u64 = 5000;
 
 fn build_stock_key([site, item, lot]: &[Vec<u8>; 3]) -> StockKey<'_> {
     StockKey { site, item, lot }
 }
 
 impl<'a> Planner<'a> {
-    /// Returns the open demands and repetitions of `row`, with their writers.
-    fn iter_row_demands(
-        &self,
-        stock: StockKey<'_>,
-        row: &StockRow,
-    ) -> impl Iterator<Item = (&'a str, &'a Demand)> {
-        let demands = self.policies.demands.get(stock.site).into_iter().flatten();
-        demands
-            .filter(move |(_, demand)| {
-                demand.get_stock() == stock && demand.instance == row.compute_instance()
-            })
-            .map(|(member, demand)| (member.as_str(), demand))
-    }
-
-    /// Returns the newest valid demand of `row` for which `is_selected` holds, with its writer.
-    fn find_newest_demand(
-        &self,
-        stock: StockKey<'_>,
-        row: &StockRow,
-        is_selected: impl Fn(&str, &Demand) -> bool,
-    ) -> Option<(&'a str, &'a Demand)> {
-        (self.iter_row_demands(stock, row))
-            .filter(|(member, demand)| {
-                demand.quantity > 0
-                    && row.deficit() == 0
-                    && self.can_draw(member, stock.site)
-                    && is_selected(member, demand)
-            })
-            .max_by_key(|&(member, demand)| (demand.sequence_number, member))
-    }
-
-    /// Returns the demand of `row` that is served, with its writer.
-    pub(super) fn find_demand(
-        &self,
-        stock: StockKey<'_>,
-        row: &StockRow,
-    ) -> Option<(&'a str, &'a Demand)> {
-        let is_owner = self.policies.get_owner(stock.site) == self.writer;
-        self.find_newest_demand(stock, row, |member, demand| {
-            let deadline_ms = demand.deadline_ms;
-            deadline_ms > 0
-                && self.find_deadline_ms(demand, row) == Some(deadline_ms)
-                && match is_owner {
-                    true => self.is_before_deadline(deadline_ms),
-                    false => {
-                        member == self.writer
-                            || self.now_ms <= deadline_ms.saturating_add(MAX_CLOCK_SKEW_MS)
-                    }
-                }
-        })
-    }
-
-    /// Returns the deadline that the owner has stated for `demand`.
-    fn find_deadline_ms(&self, demand: &Demand, row: &StockRow) -> Option<u64> {
-        let stock = demand.get_stock();
-        let owner = self.policies.get_owner(stock.site);
-        (self.iter_row_demands(stock, row))
-            .find(|&(writer, other)| {
-                writer == owner && other.sequence_number == demand.sequence_number
-            })
-            .map(|(_, other)| other.deadline_ms)
-    }
-
-    /// Whether `deadline_ms`, which this node has stated, is in the future. A backward step of its clock ends it too.
-    fn is_before_deadline(&self, deadline_ms: u64) -> bool {
-        (self.now_ms..=self.now_ms + 2 * DEMAND_LIFETIME_MS).contains(&deadline_ms)
-    }
-
-    /// Returns what `member` lacks of `demand`.
-    pub(super) fn compute_lack(&self, member: &str, demand: &Demand) -> Result<u64, ViewError> {
-        let share = self.read_share(member, demand.get_stock())?;
-        Ok(demand.quantity.saturating_sub(share))
-    }
-
-    /// Returns what this node, as a holder, returns of `row` for the `demand` of `member`. It may exceed its share.
-    pub(super) fn compute_demanded_quantity(
-        &self,
-        (member, demand): (&str, &Demand),
-        row: &StockRow,
-    ) -> Result<u64, ViewError> {
-        Ok(match member != self.writer {
-            true => (self.compute_lack(member, demand)?).saturating_sub(row.unreserved_quantity()),
-            false => 0,
-        })
-    }
-
-    pub(super) fn list_open_demands(&self, demands: &[Demand]) -> Result<Vec<Demand>, ViewError> {
-        let mut open_demands = Vec::new();
-        for demand in demands {
-            if self.read_stock(demand.get_stock())?.compute_instance() == demand.instance {
-                open_demands.push(demand.clone());
-            }
-        }
-        Ok(open_demands)
-    }
-
-    /// Returns this node's demands for `shortages`, and then its repetitions as an owner.
-    pub(super) fn list_own_demands(
-        &self,
-        shortages: &[Shortage],
-    ) -> Result<Vec<Demand>, ViewError> {
-        let (mut quantities, mut demands) = (BTreeMap::new(), Vec::new());
+    /// Returns this node's steps for its own `shortages`, and for the demands of other members.
+    pub(super) fn plan_demands(&self, shortages: &[Shortage]) -> Result<Vec<Vec<u8>>, ViewError> {
+        let (mut quantities, mut operations) = (BTreeMap::<_, u64>::new(), Vec::new());
         for shortage in shortages {
             let names = decode_key(&shortage.key)?.map(String::into_bytes);
-            let quantity: &mut u64 = quantities.entry(names).or_default();
+            let quantity = quantities.entry(names).or_default();
             *quantity = quantity.saturating_add(shortage.required_quantity);
         }
-        for (names, quantity) in quantities {
-            let stock = build_stock_key(&names);
-            let row = self.read_stock(stock)?;
-            let quantity = quantity.min(row.quantity());
-            let is_owner = self.policies.get_owner(stock.site) == self.writer;
-            let stored_demand = (self.iter_row_demands(stock, &row))
-                .find(|&(member, demand)| member == self.writer && demand.quantity == quantity)
-                .map(|(_, demand)| (demand.sequence_number, self.find_deadline_ms(demand, &row)));
-            let numbers =
-                (self.iter_row_demands(stock, &row)).map(|(_, demand)| demand.sequence_number);
-            // A write that outlasts the deadline of its demand states a new one.
-            let (sequence_number, deadline_ms) = match stored_demand {
-                Some((number, None)) => (number, 0),
-                Some((number, Some(deadline_ms @ 1..)))
-                    if !is_owner || self.is_before_deadline(deadline_ms) =>
-                {
-                    (number, deadline_ms)
-                }
-                _ => (
-                    numbers.max().unwrap_or(0).saturating_add(1),
-                    u64::from(is_owner) * (self.now_ms + DEMAND_LIFETIME_MS),
-                ),
-            };
-            demands.push(Demand {
-                names: names.clone(),
-                sequence_number,
-                instance: row.compute_instance(),
-                quantity,
-                deadline_ms,
+        for (names, demands) in &self.policies.demands {
+            let (stock, is_waiting) = (build_stock_key(names), quantities.contains_key(names));
+            if !is_waiting && demands.contains_key(self.writer) {
+                operations.push(EscrowAction::Demand(stock, 0).encode());
+            }
+            // Of two waiting members, the one with the first name gets the other's share.
+            let other_demands = (demands.iter()).filter(|&(member, _)| {
+                member != self.writer && (!is_waiting || member.as_str() < self.writer)
             });
+            operations.extend(self.answer_demands(stock, other_demands)?);
         }
-        let owned_demands = (self.policies.demands.iter())
-            .filter(|(site, _)| self.policies.get_owner(site) == self.writer)
-            .flat_map(|(_, demands)| demands);
-        for (member, demand) in owned_demands.filter(|(member, _)| member != self.writer) {
-            let (stock, row) = (demand.get_stock(), self.read_stock(demand.get_stock())?);
-            if self.find_newest_demand(stock, &row, |_, _| true) == Some((member, demand))
-                && self.is_divisible(stock, &row)?
-                && self.has_confirmed_escrow(stock.site)?
-            {
-                // An expired repetition stays while its demand is open, so that the demand is not repeated again.
-                let deadline_ms = match self.find_deadline_ms(demand, &row) {
-                    Some(deadline_ms) if self.is_before_deadline(deadline_ms) => deadline_ms,
-                    Some(_) => 0,
-                    None => self.now_ms + DEMAND_LIFETIME_MS,
-                };
-                demands.push(Demand {
-                    quantity: 0,
+        for (names, quantity) in &quantities {
+            let demands = self.policies.demands.get(names);
+            let demand = demands.and_then(|demands| demands.get(self.writer));
+            operations.extend(self.advance_demand(build_stock_key(names), *quantity, demand)?);
+        }
+        Ok(operations)
+    }
+
+    /// Returns the next step of this node's `demand`, whose waiting writes take `quantity` of `stock`.
+    fn advance_demand(
+        &self,
+        stock: StockKey<'_>,
+        quantity: u64,
+        demand: Option<&DemandRow>,
+    ) -> Result<Option<Vec<u8>>, ViewError> {
+        let row = self.read_stock(stock)?;
+        let quantity = quantity.min(row.quantity());
+        let mut lack = self.compute_lack(self.writer, stock, &row, quantity)?;
+        if lack == 0 || quantity == 0 {
+            return Ok(None);
+        }
+        let new_demand = EscrowAction::Demand(stock, quantity).encode();
+        let Some(demand) = demand.filter(|demand| demand.quantity == quantity) else {
+            return Ok(Some(new_demand));
+        };
+        let mut supplies = Vec::new();
+        for offer in &demand.offers {
+            let supply = self.read_supply(&offer.holder, stock, &row)?;
+            let supply = match demand.is_accepted {
+                true => supply.min(offer.accepted_quantity),
+                false => supply,
+            };
+            supplies.push((Reverse(supply), offer.holder.as_bytes()));
+        }
+        supplies.sort();
+        let mut shares = Vec::new();
+        for (Reverse(supply), holder) in supplies {
+            let quantity = supply.min(lack);
+            shares.extend((quantity > 0).then_some(Share { holder, quantity }));
+            lack -= quantity;
+        }
+        Ok(match demand.is_accepted {
+            // A supplier has withdrawn its offer, or no longer has what was accepted.
+            true => (lack > 0).then_some(new_demand),
+            false => (lack == 0).then(|| EscrowAction::Accept(stock, shares).encode()),
+        })
+    }
+
+    /// Returns this node's offers and grants for the `demands` of `stock`.
+    fn answer_demands<'b>(
+        &self,
+        stock: StockKey<'_>,
+        demands: impl Iterator<Item = (&'b String, &'b DemandRow)>,
+    ) -> Result<Vec<Vec<u8>>, ViewError> {
+        let mut demands = demands
+            .filter(|(member, demand)| {
+                self.is_open(member, stock, demand)
+                    || (demand.find_offer(self.writer))
+                        .is_some_and(|offer| offer.accepted_quantity > 0)
+            })
+            .peekable();
+        if demands.peek().is_none() {
+            return Ok(Vec::new());
+        }
+        let (row, mut operations) = (self.read_stock(stock)?, Vec::new());
+        let [mut unreserved_quantity, mut share] = self.read_own_supply(stock, &row)?;
+        for (member, demand) in demands {
+            let holder = member.as_bytes();
+            let encode_offer = |deadline_ms| {
+                let offer = EscrowAction::Offer {
+                    stock,
+                    member: holder,
+                    demand: demand.stamp,
                     deadline_ms,
-                    ..demand.clone()
-                });
+                };
+                offer.encode()
+            };
+            if !self.is_open(member, stock, demand) {
+                operations.push(encode_offer(0));
+            } else if let Some(offer) = demand.find_offer(self.writer) {
+                let mut remaining = offer.accepted_quantity;
+                let mut take_shares = |supply: &mut u64| {
+                    let quantity = remaining.min(*supply);
+                    (remaining, *supply) = (remaining - quantity, *supply - quantity);
+                    (quantity > 0).then(|| vec![Share { holder, quantity }])
+                };
+                let division = take_shares(&mut unreserved_quantity);
+                operations
+                    .extend(division.map(|shares| EscrowAction::Divide(stock, shares).encode()));
+                let grant = take_shares(&mut share);
+                operations.extend(grant.map(|shares| EscrowAction::Grant(stock, shares).encode()));
+            } else if unreserved_quantity + share > 0
+                && self.compute_lack(member, stock, &row, demand.quantity)? > 0
+            {
+                operations.push(encode_offer(self.now_ms + OFFER_LIFETIME_MS));
             }
         }
-        demands.truncate(MAX_DEMAND_COUNT);
-        Ok(demands)
+        Ok(operations)
+    }
+
+    /// Whether this node may still offer or grant something for the `demand` of another `member`. A backward step of its
+    /// clock ends an offer too.
+    fn is_open(&self, member: &str, stock: StockKey<'_>, demand: &DemandRow) -> bool {
+        let is_current = |offer: &Offer| {
+            (self.now_ms..=self.now_ms + 2 * OFFER_LIFETIME_MS).contains(&offer.deadline_ms)
+        };
+        self.can_draw(member, stock.site)
+            && (demand.find_offer(self.writer)).map_or(!demand.is_accepted, is_current)
+    }
+
+    /// Whether this node keeps what it has of `stock` for its own demand, or for one that it has an offer for.
+    pub(super) fn is_demanded(&self, stock: StockKey<'_>) -> bool {
+        let mut demands = (self.policies.demands.first_key_value())
+            .and_then(|_| {
+                self.policies
+                    .demands
+                    .get(&stock.names().map(<[u8]>::to_vec))
+            })
+            .into_iter()
+            .flatten();
+        let is_demanded = demands.any(|(member, demand)| {
+            member == self.writer
+                || demand.find_offer(self.writer).is_some() && self.is_open(member, stock, demand)
+        });
+        self.is_waiting.set(self.is_waiting.get() || is_demanded);
+        is_demanded
+    }
+
+    /// Returns the unreserved stock and the share that this node may grant of `row`.
+    fn read_own_supply(&self, stock: StockKey<'_>, row: &StockRow) -> Result<[u64; 2], ViewError> {
+        if !self.can_draw(self.writer, stock.site)
+            || !self.policies.protected_items.contains(stock.item)
+            || !self.is_divisible(stock, row)?
+        {
+            return Ok([0; 2]);
+        }
+        let value = self.read_share_value(self.writer, stock)?;
+        let share = value.as_deref().map(Reservation::decode).transpose()?;
+        if share.is_some_and(|share| share.granted_at < self.role_start) {
+            return Ok([0; 2]);
+        }
+        let may_divide = self.is_owner(stock)
+            && row.unreserved_quantity() > 0
+            && self.policies.find_grant(stock.site) >= Some(self.role_start)
+            && self.has_confirmed_escrow(stock.site)?
+            && self.find_obstacle(stock.site, stock.item)?.is_none();
+        Ok([
+            u64::from(may_divide) * row.unreserved_quantity(),
+            share.map_or(0, |share| share.quantity),
+        ])
+    }
+
+    /// Returns the share of `member`, plus the unreserved stock of `row` if it is the owner.
+    fn read_supply(
+        &self,
+        member: &str,
+        stock: StockKey<'_>,
+        row: &StockRow,
+    ) -> Result<u64, ViewError> {
+        let is_owner = self.policies.get_owner(stock.site) == member;
+        Ok((self.read_share(member, stock)?)
+            .saturating_add(u64::from(is_owner) * row.unreserved_quantity()))
+    }
+
+    /// Returns what `member` lacks for an outflow of `quantity`. Its share must cover the deficit of `row` too.
+    fn compute_lack(
+        &self,
+        member: &str,
+        stock: StockKey<'_>,
+        row: &StockRow,
+        quantity: u64,
+    ) -> Result<u64, ViewError> {
+        let required_quantity = quantity.saturating_add(row.deficit());
+        Ok(required_quantity.saturating_sub(self.read_supply(member, stock, row)?))
     }
 
     /// See [`Application::list_shortages`](kumo_view::Application::list_shortages).
-    pub(super) fn list_shortages(
-        &self,
-        entries: &[Vec<u8>],
-        site_setting: Option<&str>,
-    ) -> Result<Vec<Shortage>, ViewError> {
+    pub(super) fn list_shortages(&self, entries: &[Vec<u8>]) -> Result<Vec<Shortage>, ViewError> {
         let mut shortages = Vec::new();
         for (names, required_quantity) in self.sum_claims(entries)? {
             let stock = build_stock_key(&names);
-            let (row, owner) = (self.read_stock(stock)?, self.policies.get_owner(stock.site));
-            let available_quantity = self.read_available_quantity(stock, &row)?;
-            if required_quantity <= available_quantity {
+            let row = self.read_stock(stock)?;
+            if self.compute_lack(self.writer, stock, &row, required_quantity)? == 0 {
                 continue;
-            }
-            // The node would clean these names in a request.
-            let is_clean =
-                |name: &Vec<u8>| str::from_utf8(name).is_ok_and(|name| clean_name(name) == name);
-            if required_quantity > row.quantity()
-                || !names.iter().all(is_clean)
+            } else if required_quantity > row.quantity()
                 || !self.can_draw(self.writer, stock.site)
                 || !self.is_divisible(stock, &row)?
                 || self.find_obstacle(stock.site, stock.item)?.is_some()
             {
                 return Ok(Vec::new());
             }
+            let demand =
+                (self.policies.demands.get(&names)).and_then(|demands| demands.get(self.writer));
+            let mut supply = self.read_supply(self.writer, stock, &row)?;
+            for offer in demand.iter().flat_map(|demand| &demand.offers) {
+                supply = supply.saturating_add(self.read_supply(&offer.holder, stock, &row)?);
+            }
             shortages.push(Shortage {
                 key: Table::Stock.encode_key(&stock.names()),
                 required_quantity,
-                supplier: owner.into(),
-                is_supplier_local: owner == self.writer
-                    || (self.policies.find_own_site(owner))
-                        .is_some_and(|site| Some(site) == site_setting.map(str::as_bytes)),
+                offered_quantity: supply.saturating_sub(row.deficit()).min(row.quantity()),
             });
         }
         Ok(shortages)
     }
 
-    /// Returns what `entries` take of each protected row, apart from named reservations and overrides.
+    /// Returns what `entries` take or reserve of each protected row, apart from draws on named reservations and overrides.
     fn sum_claims(&self, entries: &[Vec<u8>]) -> Result<BTreeMap<[Vec<u8>; 3], u64>, ViewError> {
         let mut claims = BTreeMap::<_, u64>::new();
+        let mut add_claim = |stock: StockKey<'_>, quantity| {
+            let sum = claims.entry(stock.names().map(<[u8]>::to_vec)).or_default();
+            *sum = sum.saturating_add(quantity);
+        };
         let operations =
             (entries.iter()).flat_map(|bytes| decode_operations(bytes).unwrap_or_default());
         for operation in operations {
-            let Action::Move(movement) = &operation.action else {
-                continue;
+            let movement = match &operation.action {
+                Action::Move(movement) => movement,
+                &Action::Reserve {
+                    stock, quantity, ..
+                } if self.is_owner(stock) => {
+                    add_claim(stock, quantity);
+                    continue;
+                }
+                _ => continue,
             };
             if movement.reservation.is_some() || movement.options.overrides_escrow {
                 continue;
@@ -274,9 +284,7 @@ impl<'a> Planner<'a> {
                     false => vec![(stock.lot.to_vec(), quantity)],
                 };
                 for (lot, quantity) in lots {
-                    let sum = claims.entry([stock.site.to_vec(), stock.item.to_vec(), lot]);
-                    let sum = sum.or_default();
-                    *sum = sum.saturating_add(quantity);
+                    add_claim(StockKey { lot: &lot, ..stock }, quantity);
                 }
             }
         }
@@ -302,8 +310,9 @@ impl<'a> Planner<'a> {
                     .find_other_spelling(self.rows, stock.item, lot)?
                     .is_none()
             {
+                let supply = self.read_supply(self.writer, stock, &row)?;
                 available_quantity =
-                    available_quantity.saturating_add(self.read_available_quantity(stock, &row)?);
+                    available_quantity.saturating_add(supply.saturating_sub(row.deficit()));
                 let expires_on = self.read_lot(stock)?.expires_on.unwrap_or(u64::MAX);
                 candidates.push((expires_on, name.into_bytes(), row.quantity()));
             }
@@ -319,16 +328,5 @@ impl<'a> Planner<'a> {
             quantity = quantity.saturating_sub(lot_quantity);
         }
         Ok(if quantity == 0 { lots } else { Vec::new() })
-    }
-
-    /// Returns the greatest claim on `row` that this node can make without naming a reservation.
-    fn read_available_quantity(
-        &self,
-        stock: StockKey<'_>,
-        row: &StockRow,
-    ) -> Result<u64, ViewError> {
-        let is_owner = self.policies.get_owner(stock.site) == self.writer;
-        let share = (self.read_share(self.writer, stock)?).saturating_sub(row.deficit());
-        Ok(share + u64::from(is_owner) * row.unreserved_quantity())
     }
 }

@@ -1,8 +1,10 @@
-//! The equal parts of one protected row. Its owner and its holders compute the same, so they become idle.
+//! The equal parts of one protected row, as release 0.4.0 computes them. Under rules with grants, it decides only
+//! whether the owner has a part.
 
 use crate::rows::StockRow;
 
 /// When the escrow owner keeps a part.
+#[derive(Hash)]
 pub(super) enum OwnerPart {
     Always,
     /// If every holder gets a unit.
@@ -39,6 +41,10 @@ impl Division {
             has_owner_part,
             floor_part: total / (holder_count + u64::from(has_owner_part)).max(1),
         }
+    }
+
+    pub fn has_owner_part(&self) -> bool {
+        self.has_owner_part
     }
 
     /// The last units go to the first holders, unless the owner has a part.

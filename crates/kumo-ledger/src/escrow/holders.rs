@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use kumo_chain::Role;
 
+use super::division::OwnerPart;
 use super::{MAX_UNLIMITED_HOLDER_COUNT, Planner};
 use crate::operation::SiteList;
 
@@ -68,33 +69,41 @@ impl<'a> Planner<'a> {
                     .get(*holder)
                     .is_some_and(|request| request.has_site(site))
             });
-        } else if self.iter_site_devices(site).next().is_some()
-            // An owner on release 0.4.0 would grant the shares of other sites' devices again.
-            && (owner == self.writer
-                || (requests.get(owner))
-                    .is_some_and(|request| request.is_current_owner || request.own_site.is_some()))
-        {
-            // A device that has stated no site may be on release 0.4.0, and work here.
+        } else if self.iter_site_devices(site).next().is_some() {
             holders.retain(|holder| {
                 !self.has_role(holder, Role::Confirmer)
-                    && (self.policies.member_sites.contains_key(*holder)
-                        || self
-                            .policies
-                            .find_own_site(holder)
-                            .is_none_or(|own_site| own_site == site))
+                    && self.policies.member_sites.contains_key(*holder)
             });
-            for device in self.iter_site_devices(site) {
-                holders.extend((device != owner && !holders.contains(&device)).then_some(device));
-            }
         }
-        // Only a draw on a share is guaranteed. A holder on release 0.4.0 would take the owner's share for a missing part.
+        for device in self.iter_site_devices(site) {
+            holders.extend((device != owner && !holders.contains(&device)).then_some(device));
+        }
+        // Only a draw on a share is guaranteed.
         if self.policies.find_own_site(owner) == Some(site)
             && !self.policies.designated_owners.contains_key(site)
-            && (holders.iter()).all(|holder| self.policies.find_own_site(holder).is_some())
         {
             holders.push(owner);
         }
         holders
+    }
+
+    /// Decides whether the owner of `site` keeps unreserved stock beside the shares of `holders`.
+    pub(super) fn select_owner_part(&self, site: &[u8], holders: &[&str]) -> OwnerPart {
+        let (policies, owner) = (self.policies, self.policies.get_owner(site));
+        let is_elsewhere =
+            self.has_role(owner, Role::Confirmer) && policies.find_own_site(owner) != Some(site);
+        // A camp without an uplink could not get the part of a hub that is not on its LAN.
+        if holders.contains(&owner) || is_elsewhere && self.iter_site_devices(site).next().is_some()
+        {
+            OwnerPart::Never
+        } else if self.is_owner_at_site(site) {
+            OwnerPart::Always
+        } else if (holders.iter()).any(|holder| policies.member_sites.contains_key(*holder)) {
+            // A default owner does not work at a site that has its own members.
+            OwnerPart::Never
+        } else {
+            OwnerPart::AfterHolders
+        }
     }
 
     /// Returns the first of these groups that has a writer, without the escrow owner: the devices that are limited to

@@ -5,13 +5,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use kumo_chain::Membership;
 use kumo_view::{Rows, ViewError};
 
-use super::demands::Demand;
 use super::requests::Request;
 use super::{ReplacedLimits, scan_prefix};
 use crate::operation::SiteList;
 use crate::rows::{
-    EscrowRow, ItemRow, ProtectionRow, SiteLimits, SiteRow, Table, compute_key_id, decode_key,
-    decode_record,
+    DemandRow, EscrowRow, ItemRow, OwnSiteRow, ProtectionRow, SiteLimits, SiteRow, Table,
+    compute_key_id, decode_key, decode_record,
 };
 
 /// Empty unless an item has been protected.
@@ -30,8 +29,8 @@ pub(super) struct Policies {
     pub member_sites: BTreeMap<String, Vec<u8>>,
     /// The request of each current member that has one.
     pub requests: BTreeMap<String, Request>,
-    /// The demands in those requests by site, with their writers. Most have ended.
-    pub demands: BTreeMap<Vec<u8>, Vec<(String, Demand)>>,
+    /// The open demands by site, item and lot, and then by member.
+    pub demands: BTreeMap<[Vec<u8>; 3], BTreeMap<String, DemandRow>>,
     /// The row of each item whose protection has started or ended under version 6.
     pub protections: BTreeMap<Vec<u8>, ProtectionRow>,
     /// The earlier site limits of each name whose limit has changed after a protection of existing stock.
@@ -44,16 +43,24 @@ impl Policies {
         if EscrowRow::find_value(rows, EscrowRow::DEFAULT_SITE)?.is_none() {
             return Ok(policies);
         }
+        let is_current_key = |name: &str, key_id| {
+            (membership.find_member(name))
+                .is_some_and(|member| compute_key_id(&member.key) == key_id)
+        };
         for table in [
             Table::Escrow,
             Table::Item,
             Table::Site,
             Table::Protection,
             Table::ShareRequest,
+            Table::OwnSite,
             Table::MemberSites,
         ] {
             if membership.member_count() == 0
-                && matches!(table, Table::ShareRequest | Table::MemberSites)
+                && matches!(
+                    table,
+                    Table::ShareRequest | Table::OwnSite | Table::MemberSites
+                )
             {
                 continue;
             }
@@ -90,15 +97,17 @@ impl Policies {
                     }
                     Table::ShareRequest => {
                         let (key_id, sites): (u64, &[u8]) = decode_record(value)?;
-                        if (membership.find_member(&name))
-                            .is_some_and(|member| compute_key_id(&member.key) == key_id)
-                        {
-                            let request = Request::decode(SiteList(sites));
-                            for demand in &request.demands {
-                                (policies.demands.entry(demand.names[0].clone()).or_default())
-                                    .push((name.clone(), demand.clone()));
-                            }
-                            policies.requests.insert(name, request);
+                        if is_current_key(&name, key_id) {
+                            policies.requests.entry(name).or_default().sites =
+                                Vec::from_iter(SiteList(sites).iter().map(<[u8]>::to_vec));
+                        }
+                    }
+                    Table::OwnSite => {
+                        let row: OwnSiteRow<'_> = decode_record(value)?;
+                        if is_current_key(&name, row.key_id) {
+                            let request = policies.requests.entry(name).or_default();
+                            request.own_site = Some(row.site.to_vec());
+                            request.claimed_grant = row.claimed_grant;
                         }
                     }
                     _ => {
@@ -113,6 +122,12 @@ impl Policies {
                 Ok(())
             })?;
         }
+        scan_prefix(rows, &[Table::Demand as u8], |key, value| {
+            let [site, item, lot, member] = decode_key(key)?;
+            let demands = (policies.demands).entry([site, item, lot].map(String::into_bytes));
+            demands.or_default().insert(member, decode_record(value)?);
+            Ok(())
+        })?;
         let prefix = Table::Acknowledgement.encode_key(&[b"", b""]);
         scan_prefix(rows, &prefix, |key, value| {
             if key != prefix {

@@ -7,32 +7,19 @@ use std::ops::ControlFlow;
 use std::rc::Rc;
 
 use kumo_chain::{Member, Membership, Role};
-use kumo_log::field::{write_bytes, write_integer};
 use kumo_view::{Conflict, Rows, ViewError, Writer};
 
-use super::protected_sites::may_have_seen_stock;
-use super::requests::Request;
-use super::{
-    MAX_UNLIMITED_HOLDER_COUNT, Planner, Policies, encode_recount_request, list_stock_sites,
-    scan_prefix,
-};
-use crate::operation::{Action, SiteList, get_writer_period, visit_operations};
+use super::encoding::encode_recount_request;
+use super::protected_sites::AwaitedMembers;
+use super::{MAX_UNLIMITED_HOLDER_COUNT, Planner, Policies, list_stock_sites, scan_prefix};
+use crate::operation::{Action, RecountCause, SiteList, get_writer_period, visit_operations};
 use crate::rows::{
-    ConflictOrigin, ProtectionRow, RecountCauses, SiteLimits, StockKey, StockRow, Table,
-    WriterPeriod, compute_key_id, decode_key, decode_record,
+    ConflictOrigin, OwnSiteRow, ProtectionRow, RecountCauses, SiteLimits, StockKey, StockRow,
+    Table, WriterPeriod, compute_key_id, decode_key, decode_record,
 };
-use crate::tag;
-
-/// The `note` of an `item.set` that changes nothing, and states that its writer has received the item's protection.
-pub(crate) const ACKNOWLEDGEMENT_NOTE: &[u8] =
-    b"automatic acknowledgement of the protection; it changes no item";
 
 /// The `note` of the adjustments by 0 for an [`Obstacle`].
 const RECOUNT_NOTE: &[u8] = b"automatic recount request: goods may have left before the protection";
-
-/// The `note` of the last adjustment by 0 for an [`Obstacle::FormerDevice`], which ends that obstacle.
-pub(crate) const REMOVAL_NOTE: &[u8] =
-    b"automatic recount request: a device was removed before it had received the protection";
 
 /// Earlier values of a row of [`Table::MemberSites`], each with the last [`ProtectionRow::sequence_number`] before its change.
 pub(crate) type ReplacedLimits = Vec<(u64, Option<Vec<u8>>)>;
@@ -111,8 +98,6 @@ impl<'a> Planner<'a> {
                 && self.has_later_loss(member, protection);
             if !is_former && member.name == self.policies.get_owner(site) && !is_awaited_owner {
                 continue;
-            } else if !self.may_have_early_stock(site, item, protection)? {
-                break;
             } else if !is_former {
                 return Ok(Some(Obstacle::UnawareDevice(member.name.clone())));
             }
@@ -134,15 +119,15 @@ impl<'a> Planner<'a> {
         item: &[u8],
     ) -> Result<Option<&ProtectionRow>, ViewError> {
         let Some(protection) =
-            (self.policies.protections.get(item)).filter(|row| row.has_site(site))
+            (self.policies.protections.get(item)).filter(|row| row.site_mask != 0)
         else {
             return Ok(None);
         };
-        if self.read_stamp(Table::FirstGrant, [item, site])? == Some(protection.stamp) {
-            return Ok(None);
-        }
-        let site_hashes = self.rows.get(&Table::FirstGrant.encode_key(&[item, b""]))?;
-        Ok(ProtectionRow::is_site_listed(site_hashes.as_deref(), site).then_some(protection))
+        let stamp = (self.read_early_stock(site, item, protection)?).compute_wait_stamp();
+        let is_pending = self.read_stamp(Table::FirstGrant, [item, site])? != Some(stamp)
+            && (protection.has_every_site(self.rules_version)
+                || self.has_seen_stock(site, item, protection)?);
+        Ok(is_pending.then_some(protection))
     }
 
     fn load_member_histories(
@@ -204,14 +189,18 @@ impl<'a> Planner<'a> {
         Ok(histories)
     }
 
-    /// Returns the current and former members that may have written at `site` before they had `protection`.
-    /// If its writer saw no stock of `item` there, those are only the members that work at `site`.
+    /// Returns the current and former members that may have written at `site` before they had `protection`, and may know
+    /// stock of `item` there.
     fn list_possible_spenders(
         &self,
         site: &[u8],
         item: &[u8],
         protection: &ProtectionRow,
     ) -> Result<Vec<&'a Member>, ViewError> {
+        let has_stock = match self.select_awaited_members(site, item, protection)? {
+            AwaitedMembers::None => return Ok(Vec::new()),
+            members => members == AwaitedMembers::All,
+        };
         let histories = self.load_member_histories(item, protection)?;
         let [mut spenders, mut unlimited_devices, mut unlimited_hubs]: [Vec<_>; 3] =
             Default::default();
@@ -235,8 +224,6 @@ impl<'a> Planner<'a> {
                 unlimited_devices.push(*member);
             }
         }
-        let site_hashes = self.rows.get(&Table::FirstGrant.encode_key(&[item, b""]))?;
-        let has_stock = may_have_seen_stock(protection, &site_hashes.unwrap_or_default(), site);
         if has_stock || !has_limited_member && histories.unlimited_counts[0] == 0 {
             spenders.extend(unlimited_hubs);
         }
@@ -296,11 +283,14 @@ impl<'a> Planner<'a> {
             let request = self.policies.requests.get(name);
             return Ok(request.is_some_and(|request| request.has_site(site)));
         }
-        let value = (self.rows).get(&Table::ShareRequest.encode_key(&[name.as_bytes()]))?;
-        let request: Option<(u64, &[u8])> = value.as_deref().map(decode_record).transpose()?;
-        Ok(request.is_some_and(|(id, sites)| {
-            id == key_id && Request::decode(SiteList(sites)).has_site(site)
-        }))
+        let read_row = |table: Table| self.rows.get(&table.encode_key(&[name.as_bytes()]));
+        let values = [read_row(Table::ShareRequest)?, read_row(Table::OwnSite)?];
+        let request: Option<(u64, &[u8])> = values[0].as_deref().map(decode_record).transpose()?;
+        let row: Option<OwnSiteRow<'_>> = values[1].as_deref().map(decode_record).transpose()?;
+        Ok(
+            request.is_some_and(|(id, sites)| id == key_id && SiteList(sites).contains(site))
+                || row.is_some_and(|row| (row.key_id, row.site) == (key_id, site)),
+        )
     }
 
     /// Returns the recount requests that end `obstacle`.
@@ -310,12 +300,12 @@ impl<'a> Planner<'a> {
         item: &[u8],
         obstacle: Obstacle,
     ) -> Result<Vec<Vec<u8>>, ViewError> {
-        let (mut lots, mut last_note) = (BTreeSet::new(), RECOUNT_NOTE);
+        let (mut lots, mut is_removal) = (BTreeSet::new(), false);
         match obstacle {
             Obstacle::UnawareDevice(_) => {}
             Obstacle::Conflicts(conflicted_lots) => lots = conflicted_lots,
             Obstacle::FormerDevice(names) => {
-                last_note = REMOVAL_NOTE;
+                is_removal = true;
                 scan_prefix(
                     self.rows,
                     &Table::Stock.encode_key(&[site, item, b""]),
@@ -333,12 +323,12 @@ impl<'a> Planner<'a> {
             }
         }
         Ok(Vec::from_iter(lots.iter().map(|lot| {
-            let note = if lots.last() == Some(lot) {
-                last_note
-            } else {
-                RECOUNT_NOTE
-            };
-            encode_recount_request(StockKey { site, item, lot }, note)
+            let stock = StockKey { site, item, lot };
+            // The last request ends the obstacle.
+            match is_removal && Some(lot) == lots.last() {
+                true => self.encode_recorded_recount(stock, RecountCause::Removal),
+                false => encode_recount_request(stock, RECOUNT_NOTE),
+            }
         })))
     }
 
@@ -420,11 +410,7 @@ impl<'a> Planner<'a> {
                 {
                     continue;
                 }
-                let mut bytes = Vec::new();
-                write_integer(&mut bytes, tag::ITEM_SET, 0);
-                write_bytes(&mut bytes, tag::ITEM, item);
-                write_bytes(&mut bytes, tag::NOTE, ACKNOWLEDGEMENT_NOTE);
-                operations.push(bytes);
+                operations.push(self.encode_acknowledgement(item));
             }
         }
         Ok(operations)
@@ -436,14 +422,7 @@ impl<'a> Planner<'a> {
         item: &[u8],
         protection: &ProtectionRow,
     ) -> Result<bool, ViewError> {
-        if protection.confirmed_count.is_some() {
-            return Ok(false);
-        }
-        let value = self
-            .rows
-            .get_confirmed(&Table::Protection.encode_key(&[item]))?;
-        let row: Option<ProtectionRow> = value.as_deref().map(decode_record).transpose()?;
-        Ok(row.is_some_and(|row| row.stamp == protection.stamp))
+        Ok(protection.confirmed_count.is_none() && self.is_confirmed(item, protection)?)
     }
 
     /// Flags the rows of `item` that wait for this node's `member`, which may have issued them as unprotected in lost
@@ -459,7 +438,6 @@ impl<'a> Planner<'a> {
             if let Some(protection) = self.find_pending_protection(&site, item)?
                 && (self.list_possible_spenders(&site, item, protection)?.iter())
                     .any(|spender| spender.key == member.key)
-                && self.may_have_early_stock(&site, item, protection)?
             {
                 if let Some(mut notice) = self.plan_loss_notice(&site, self.writer, self.writer)? {
                     notice.retain(|notice| !operations.contains(notice));
@@ -470,11 +448,10 @@ impl<'a> Planner<'a> {
             }
         }
         for site in sites.iter().filter(|_| are_notices_confirmed) {
-            self.visit_unreserved_rows(site, [&item.to_vec()], |stock, row| {
+            self.visit_doubtful_rows([site, site], [&item.to_vec()], |stock, row| {
                 if !row.recount_causes().contains(RecountCauses::REQUESTED) {
                     operations.push(encode_recount_request(stock, RECOUNT_NOTE));
                 }
-                Ok(())
             })?;
         }
         Ok(are_notices_confirmed)

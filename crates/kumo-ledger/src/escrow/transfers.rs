@@ -1,22 +1,16 @@
 //! Passes a site's escrow to its designated owner, or else to one of the site's devices.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use kumo_chain::Role;
-use kumo_log::field::{write_bytes, write_integer};
 use kumo_view::ViewError;
 
-use super::{
-    MAX_OPERATION_COUNT, Planner, encode_recount_request, has_stock_rows, list_stock_sites,
-};
+use super::encoding::{encode_recount_request, encode_transfer};
+use super::{MAX_OPERATION_COUNT, Planner, has_stock_rows, list_stock_sites};
 use crate::rows::{EscrowRow, Table, decode_record};
-use crate::tag;
 
 /// The `note` of the adjustments by 0 that precede the transfer of an escrow whose owner may have unknown writes.
 const RECOUNT_NOTE: &[u8] = b"automatic recount request: the escrow owner was removed or restored";
-/// The `note` of an `escrow.transfer` that transfers nothing, and has the checkpoint count of a member's loss as `previous_grant`.
-pub(crate) const LOSS_NOTE: &[u8] =
-    b"automatic notice: a member was removed or restored, so earlier deliveries need a recount";
 
 impl Planner<'_> {
     /// The owner's node passes each site to its designated owner, or else renews a row that precedes its writer role.
@@ -26,7 +20,7 @@ impl Planner<'_> {
         let Some(default_grant) = self.policies.grants.get(EscrowRow::DEFAULT_SITE) else {
             return Ok(Vec::new());
         };
-        let (mut transfers, mut recount_sites) = (Vec::new(), BTreeSet::new());
+        let (mut transfers, mut recount_sites) = (Vec::new(), BTreeMap::new());
         let policies = self.policies;
         let mut sites = BTreeSet::from_iter(
             (policies
@@ -84,9 +78,10 @@ impl Planner<'_> {
                 match site {
                     EscrowRow::DEFAULT_SITE => recount_sites.extend(
                         (list_stock_sites(self.rows)?.into_iter())
-                            .filter(|site| !self.policies.owners.contains_key(site)),
+                            .filter(|site| !self.policies.owners.contains_key(site))
+                            .map(|site| (site, EscrowRow::DEFAULT_SITE)),
                     ),
-                    _ => drop(recount_sites.insert(site.to_vec())),
+                    _ => drop(recount_sites.insert(site.to_vec(), site)),
                 }
             }
             transfers.push(encode_transfer(site, [owner, next_owner], granted_at));
@@ -96,7 +91,7 @@ impl Planner<'_> {
         }
         // No node may have a transfer without the flags of its rows.
         let mut operations = Vec::new();
-        for site in &recount_sites {
+        for (site, loss_site) in &recount_sites {
             // An item that was protected may be protected again.
             let items = BTreeSet::from_iter(
                 policies
@@ -104,9 +99,8 @@ impl Planner<'_> {
                     .iter()
                     .chain(policies.protections.keys()),
             );
-            self.visit_unreserved_rows(site, items, |stock, _| {
+            self.visit_doubtful_rows([site, loss_site], items, |stock, _| {
                 operations.push(encode_recount_request(stock, RECOUNT_NOTE));
-                Ok(())
             })?;
         }
         operations.extend(transfers);
@@ -156,9 +150,7 @@ impl Planner<'_> {
             true => self.role_start,
             false => crate::MAX_QUANTITY,
         };
-        let mut notice = encode_transfer(site, [sender; 2], count);
-        write_bytes(&mut notice, tag::NOTE, LOSS_NOTE);
-        Ok(Some(vec![notice]))
+        Ok(Some(vec![self.encode_loss_notice(site, sender, count)]))
     }
 
     /// Whether `value`, of [`Table::OwnerLoss`], follows the loss of this node's data or of the role of another `owner`.
@@ -217,16 +209,4 @@ impl Planner<'_> {
             (self.rows.get_confirmed(&key)?).or(self.rows.get_confirmed(&default_key)?);
         Ok(confirmed_value.is_none() || confirmed_value == EscrowRow::find_value(self.rows, site)?)
     }
-}
-
-fn encode_transfer(site: &[u8], [from, to]: [&str; 2], granted_at: u64) -> Vec<u8> {
-    let mut bytes = Vec::new();
-    write_integer(&mut bytes, tag::ESCROW_TRANSFER, 0);
-    if site != EscrowRow::DEFAULT_SITE {
-        write_bytes(&mut bytes, tag::SITE, site);
-    }
-    write_bytes(&mut bytes, tag::MEMBER, from.as_bytes());
-    write_bytes(&mut bytes, tag::MEMBER, to.as_bytes());
-    write_integer(&mut bytes, tag::COUNTER, granted_at);
-    bytes
 }

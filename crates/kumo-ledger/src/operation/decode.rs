@@ -99,6 +99,9 @@ pub(crate) fn visit_entry<'a, const CHECK_TEXT: bool>(
         }
         visit(&operation);
     }
+    if decoder.has_added(Addition::KnownProtections, tag::PROTECTIONS) {
+        decoder.read_string(tag::PROTECTIONS)?;
+    }
     let is_clock_valid =
         !decoder.has_next(tag::CLOCK) || decoder.read_string(tag::CLOCK)?.len() <= MAX_CLOCK_BYTES;
     match (decoder.input, prefix.states) {
@@ -155,6 +158,20 @@ pub(super) fn read_lines<'a, T, const CHECK_TEXT: bool>(
 ) -> Result<Vec<T>, Malformed> {
     let length = reader.read_integer(tag::LIST_LENGTH, 1, MAX_LIST_LENGTH as u64)?;
     (0..length).map(|_| read_line(reader)).collect()
+}
+
+pub(super) fn read_sites<'a, const CHECK_TEXT: bool>(
+    reader: &mut FieldReader<'a, CHECK_TEXT>,
+) -> Result<Option<SiteList<'a>>, Malformed> {
+    if !reader.has_next(tag::SITE_COUNT) {
+        return Ok(None);
+    }
+    let site_count = reader.read_integer(tag::SITE_COUNT, 0, MAX_LIST_LENGTH as u64)?;
+    let start = reader.input;
+    for _ in 0..site_count {
+        reader.read_name(tag::SITE)?;
+    }
+    Ok(Some(SiteList(&start[..start.len() - reader.input.len()])))
 }
 
 #[inline(always)]
@@ -341,6 +358,9 @@ impl<'a, const CHECK_TEXT: bool> Decoder<'a, CHECK_TEXT> {
                 to: self.read_name(tag::MEMBER)?,
                 granted_at: self.read_integer(tag::COUNTER, 0, MAX_QUANTITY)?,
             },
+            tag::ESCROW_REQUEST..=tag::ESCROW_ACCEPT => {
+                Action::Escrow(super::EscrowAction::read_fields(type_tag, self)?)
+            }
             tag::CLOCK_VERIFY => Action::VerifyClock,
             _ => Action::SetPolicy(self.read_policy(type_tag)?),
         })
@@ -499,7 +519,7 @@ impl<'a, const CHECK_TEXT: bool> Decoder<'a, CHECK_TEXT> {
             overrides_escrow: is_outflow && self.read_boolean(tag::OVERRIDE_ESCROW)?,
             occurred_at: self.read_occurred_at()?,
             reason: self.read_optional_name(tag::REASON)?,
-            before_count: self.read_sites()?,
+            before_count: read_sites(self)?,
             requests_recount: self.read_boolean(tag::REQUESTS_RECOUNT)?,
         })
     }
@@ -592,7 +612,7 @@ impl<'a, const CHECK_TEXT: bool> Decoder<'a, CHECK_TEXT> {
             tag::LOT_RELEASE => Policy::ReleaseHold(self.read_name(tag::HOLD)?),
             tag::MEMBER_SET_SITES => Policy::SetMemberSites {
                 member: self.read_name(tag::MEMBER)?,
-                sites: self.read_sites()?,
+                sites: read_sites(self)?,
             },
             _ => return Err(Malformed),
         })
@@ -618,18 +638,6 @@ impl<'a, const CHECK_TEXT: bool> Decoder<'a, CHECK_TEXT> {
     fn read_period(&mut self) -> Result<i64, Malformed> {
         self.read_integer(tag::PERIOD, 0, 2 * MAX_QUANTITY)
             .map(kumo_log::codec::decode_zigzag)
-    }
-
-    fn read_sites(&mut self) -> Result<Option<SiteList<'a>>, Malformed> {
-        if !self.has_next(tag::SITE_COUNT) {
-            return Ok(None);
-        }
-        let site_count = self.read_integer(tag::SITE_COUNT, 0, MAX_LIST_LENGTH as u64)?;
-        let start = self.input;
-        for _ in 0..site_count {
-            self.read_name(tag::SITE)?;
-        }
-        Ok(Some(SiteList(self.get_consumed(start))))
     }
 
     /// Reads the note and the operator.

@@ -2,6 +2,7 @@
 
 mod amendment;
 mod decode;
+mod escrow;
 mod movement;
 mod observed;
 
@@ -12,6 +13,8 @@ use kumo_view::Reason;
 pub use self::amendment::{Amendment, TargetLine};
 pub use self::decode::{decode_operations, get_writer_period, is_well_formed, visit_operations};
 pub(crate) use self::decode::{visit_entry, visit_operations_under};
+pub(crate) use self::escrow::write_stock_key;
+pub use self::escrow::{EscrowAction, RecountCause, Share};
 pub use self::movement::{
     HandoffEnd, Line, Lines, Movement, MovementKind, MovementOptions, ObservedCounts,
     ObservedReceipts, Posting, Shipment,
@@ -163,6 +166,7 @@ pub enum Action<'a> {
         /// The [`granted_at`](crate::rows::EscrowRow::granted_at) of the row that it replaces.
         granted_at: u64,
     },
+    Escrow(EscrowAction<'a>),
     /// Has no effect. Its entry carries evidence about the writer's clock.
     VerifyClock,
 }

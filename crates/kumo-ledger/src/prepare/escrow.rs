@@ -5,8 +5,9 @@ use std::cmp::Reverse;
 use kumo_view::{Refusal, Restriction, Rows, ViewError, Writer};
 
 use super::Preparer;
+use crate::Addition;
 use crate::escrow::{Obstacle, find_obstacle};
-use crate::operation::{Action, DecisionKind, Observed, decode_operations};
+use crate::operation::{Action, DecisionKind, EscrowAction, Observed, decode_operations};
 use crate::reason::NOT_OWNER;
 use crate::rows::{
     EscrowRow, ItemRow, ProtectionRow, RecountCauses, Reservation, SiteLimits, StockKey, Table,
@@ -204,7 +205,7 @@ impl Preparer<'_> {
         }
         let is_pending = may_have_obstacle
             && reservation.is_none()
-            && !self.check_protection_start(stock, is_owner)?;
+            && !self.check_protection_start(stock, takes_unreserved_stock)?;
         let mut causes = self.executor.find_stock(stock).recount_causes();
         if !takes_unreserved_stock {
             // What a removed or restored member may have spent is unreserved now, so the other holders continue.
@@ -217,6 +218,69 @@ impl Preparer<'_> {
             });
         }
         Ok(problem.is_none() && !needs_recount && !is_pending)
+    }
+
+    /// Checks and records what an automatic operation depends on. `planned_stamp` is as in [`Self::observe_division`].
+    pub(super) fn observe_escrow_action(
+        &mut self,
+        action: &EscrowAction<'_>,
+        planned_stamp: Option<u64>,
+        observed: &mut Observed,
+    ) -> Result<(), ViewError> {
+        match *action {
+            EscrowAction::Acknowledge { item } => self.observe_acknowledgement(item, observed)?,
+            EscrowAction::Divide(stock, _) => {
+                self.observe_division(stock, planned_stamp, observed)?
+            }
+            EscrowAction::Grant(stock, _) => drop(self.check_spender(stock, None, false, false)?),
+            EscrowAction::Return(stock, share) => {
+                let name = format_share_name(share.holder, stock);
+                self.observe_release(name.as_bytes(), None, observed);
+                self.observe_reservation(name.as_bytes(), observed);
+                observed.counter = None;
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Checks a reservation of the unreserved `stock`, and records the protection whose wait that ends. The planner has found
+    /// no obstacle to the protection with `planned_stamp`.
+    pub(super) fn observe_division(
+        &mut self,
+        stock: StockKey<'_>,
+        planned_stamp: Option<u64>,
+        observed: &mut Observed,
+    ) -> Result<(), ViewError> {
+        let stamp = self.executor.find_pending_protection(stock);
+        let is_accepted = self.check_spender(stock, None, true, planned_stamp != stamp)?;
+        observed.counter = stamp.filter(|_| is_accepted);
+        // A merge can still put unseen stock before an unconfirmed protection.
+        if observed.counter.is_some()
+            && let Some(row) = self.executor.find_protection(stock.item)
+            && !self.executor.has_seen_stock(stock, &row)
+        {
+            let value = (self.view.confirmed).get(&Table::Protection.encode_key(&[stock.item]))?;
+            if !row.is_stored_in(value)? {
+                observed.counter = None;
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether the owner's named reservation of `quantity` exceeds the unreserved `stock`, and so draws on its share first.
+    pub(super) fn needs_own_share(
+        &mut self,
+        stock: StockKey<'_>,
+        quantity: u64,
+    ) -> Result<bool, ViewError> {
+        let is_needed = self.executor.has(Addition::Grants)
+            && self.executor.is_escrow_owner(stock) == Some(true)
+            && quantity > self.executor.find_stock(stock).unreserved_quantity();
+        if is_needed {
+            self.describe_holders(stock, quantity)?;
+        }
+        Ok(is_needed)
     }
 
     /// If the writer may not take `quantity` of protected `stock`, gives the refusal the members that have the rest.
@@ -276,12 +340,12 @@ impl Preparer<'_> {
                 parts.join(", ")
             )
         } else {
-            let nodes = match is_owner || shares.is_empty() || row.unreserved_quantity() > 0 {
-                true => "them".into(),
-                false => format!("them and the escrow owner {owner}"),
+            let advice = match self.executor.has(Addition::Grants) {
+                true => "connect this node with them and retry, ",
+                false => "",
             };
             format!(
-                "{}; connect this node with {nodes} and retry, issue those goods on their nodes, or set `override_escrow`",
+                "{}; {advice}issue those goods on their nodes, or set `override_escrow`",
                 parts.join(", ")
             )
         };
@@ -304,10 +368,10 @@ impl Preparer<'_> {
     fn check_protection_start(
         &mut self,
         stock: StockKey<'_>,
-        is_owner: bool,
+        takes_unreserved_stock: bool,
     ) -> Result<bool, ViewError> {
         if self.executor.find_pending_protection(stock).is_none()
-            || (!is_owner && self.executor.read_reserved_quantity(None, stock) > 0)
+            || (!takes_unreserved_stock && self.executor.read_reserved_quantity(None, stock) > 0)
         {
             return Ok(true);
         }

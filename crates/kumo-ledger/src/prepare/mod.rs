@@ -12,7 +12,7 @@ mod shipment;
 
 use std::collections::BTreeSet;
 
-use kumo_log::field::write_integer;
+use kumo_log::field::{write_bytes, write_integer};
 use kumo_view::{Context, Preparation, Transaction, ViewError, WriterView};
 
 pub(crate) use self::escrow::{
@@ -64,6 +64,9 @@ pub(crate) fn prepare_entry(
         if preparer.output.len() > 2 * kumo_log::MAX_ENTRY_BYTES {
             return Err(ViewError::RowsTooLarge);
         }
+    }
+    if let stamps @ [_, ..] = preparer.executor.recorded_protections.as_flattened() {
+        write_bytes(&mut preparer.output, tag::PROTECTIONS, stamps);
     }
     Ok(Preparation {
         operation: Some(preparer.output),
@@ -158,9 +161,10 @@ impl Preparer<'_> {
                 self.observe_decision(decision, target, input_counter, observed)?;
                 decision::embed_ended_offers(decision, self.bytes);
             }
-            Action::SetPolicy(policy) if is_statement => {
-                self.observe_statement(policy, observed)?
+            Action::SetPolicy(Policy::SetItem { item, .. }) if is_statement => {
+                self.observe_acknowledgement(item, observed)?
             }
+            Action::SetPolicy(_) if is_statement => {}
             Action::SetPolicy(Policy::SetItem {
                 item,
                 row,
@@ -174,18 +178,19 @@ impl Preparer<'_> {
             Action::Reserve {
                 reservation,
                 stock,
+                quantity,
                 holder,
-                ..
             } => {
                 // The disposal of a lot that is held under another spelling needs shares. No other outflow can spend them.
                 if !self.executor.is_share(reservation, *holder, *stock) {
                     let held_lots = self.load_held_lots(|item| item == stock.item)?;
                     self.check_held_spellings(&held_lots, *stock)?;
+                    observed.is_guaranteed = self.needs_own_share(*stock, *quantity)?;
                 }
-                let stamp = self.executor.find_pending_protection(*stock);
-                // The planner has found no obstacle to the protection whose stamp it states.
-                let is_accepted = self.check_spender(*stock, None, true, input_counter != stamp)?;
-                observed.counter = stamp.filter(|_| is_accepted);
+                self.observe_division(*stock, input_counter, observed)?;
+            }
+            Action::Escrow(action) => {
+                self.observe_escrow_action(action, input_counter, observed)?
             }
             Action::ChangeTask(name, change) => self.observe_task(name, *change, observed),
             Action::ReleaseReservation(name) => {

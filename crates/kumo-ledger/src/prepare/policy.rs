@@ -103,20 +103,15 @@ impl Preparer<'_> {
     }
 
     /// Records the protection that an acknowledgement means.
-    pub(super) fn observe_statement(
+    pub(super) fn observe_acknowledgement(
         &mut self,
-        policy: &Policy<'_>,
+        item: &[u8],
         observed: &mut Observed,
     ) -> Result<(), ViewError> {
-        if let Policy::SetItem { item, .. } = *policy {
-            observed.counter = self.executor.find_protection(item).map(|row| row.stamp);
-            let value = self
-                .view
-                .confirmed
-                .get(&Table::Protection.encode_key(&[item]))?;
-            let row: Option<ProtectionRow> = value.as_deref().map(decode_record).transpose()?;
-            observed.instance = row.map(|row| Instance::Stamp(row.stamp));
-        }
+        observed.counter = self.executor.find_protection(item).map(|row| row.stamp);
+        let value = (self.view.confirmed).get(&Table::Protection.encode_key(&[item]))?;
+        let row: Option<ProtectionRow> = value.as_deref().map(decode_record).transpose()?;
+        observed.instance = row.map(|row| Instance::Stamp(row.stamp));
         Ok(())
     }
 
@@ -133,7 +128,9 @@ impl Preparer<'_> {
             return Ok(Vec::new());
         }
         let (mask, mut site_hashes) = crate::escrow::observe_sites(self.view.latest, item)?;
-        observed.counter = Some(mask);
+        // An owner on release 0.4.0 would wait for every unlimited device at each site.
+        let has_every_site = self.executor.has(crate::Addition::KnownProtections);
+        observed.counter = Some(mask | (u64::from(has_every_site) * ProtectionRow::EVERY_SITE_BIT));
         // The mask suffices for safety, and a large batch must fit in its entry.
         if self.output.len() + site_hashes.len() + self.bytes.len() > kumo_log::MAX_ENTRY_BYTES / 2
         {

@@ -4,6 +4,7 @@
 //! a name is stored plus 1, so names may contain U+0000 and keys sort as their names do.
 
 mod decision;
+mod demand;
 mod last_count;
 mod line_record;
 mod loss;
@@ -24,10 +25,13 @@ use serde::{Deserialize, Serialize};
 pub use self::decision::{
     AcceptanceSources, AmendedLine, ConflictOrigin, ConflictTime, DecisionRow,
 };
+pub use self::demand::{DemandRow, Offer, OwnSiteRow};
 pub(crate) use self::last_count::{LastCount, RECORDING_MARGIN_SECONDS, Recording};
 pub use self::line_record::{LastAcceptance, LastReceipt, LineRecord, PreviousTrip};
 pub use self::loss::LossParts;
-pub use self::policy::{EscrowRow, HoldRow, ItemRow, LotRow, PolicyCounts, ProtectionRow, SiteRow};
+pub use self::policy::{
+    EarlyStockRow, EscrowRow, HoldRow, ItemRow, LotRow, PolicyCounts, ProtectionRow, SiteRow,
+};
 pub(crate) use self::receipt_digests::{GoodsDigest, ReceiptDigests};
 pub(crate) use self::receipt_items::ReceiptItems;
 pub use self::reservation::{Reservation, SHARE_PREFIX, format_share_name};
@@ -45,6 +49,8 @@ pub enum Table {
     AcceptanceSources = b'A',
     /// By item and lot: the byte 1, if a member that is no admin has given the lot a date that had passed.
     BackdatedLot = b'B',
+    /// By site, item, lot and member: a [`DemandRow`].
+    Demand = b'C',
     /// By [the id of a conflict](ConflictOrigin::encode_key): its [`ConflictOrigin`].
     ConflictOrigin = b'F',
     /// By the name of an [`EscrowRow`]: the checkpoint count before which its owner may have spent goods in lost writes.
@@ -66,6 +72,8 @@ pub enum Table {
     Lot = b'L',
     /// By member: its [`SiteLimits`].
     MemberSites = b'M',
+    /// By member: an [`OwnSiteRow`].
+    OwnSite = b'N',
     /// By member: the last period that applied an outdated entry of it, as a [record](decode_record) of type `i64`.
     OutdatedWriter = b'O',
     /// With no name: the [`PolicyCounts`].
@@ -87,6 +95,10 @@ pub enum Table {
     EndedWaybill = b'W',
     /// By [entry id](DecisionRow::encode_key): a [`DecisionRow`].
     Decision = b'X',
+    /// By site, item and lot: the least checkpoint count of the entries that gave the protected row its unreserved stock.
+    UnreservedSince = b'Y',
+    /// By item and site: an [`EarlyStockRow`].
+    EarlyStock = b'Z',
     /// By the name of a shipment or handoff: a [`TransitRow`].
     Transit = b'h',
     /// By key: JSON text.

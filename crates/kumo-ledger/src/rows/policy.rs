@@ -45,7 +45,8 @@ pub struct ProtectionRow {
     pub stamp: u64,
     /// The checkpoint count of that entry, or 0 if its checkpoint has a gap.
     pub checkpoint_count: u64,
-    /// Has the bit of each site that may have had stock of the item before that entry. It is 0 after an end.
+    /// Has the bit of each site at which that entry's writer saw stock of the item, and maybe [`Self::EVERY_SITE_BIT`]. It
+    /// is 0 after an end.
     pub site_mask: u64,
     /// The period of that entry's position. A member that is enrolled in a later one has the entry.
     pub period: i64,
@@ -58,6 +59,9 @@ pub struct ProtectionRow {
 }
 
 impl ProtectionRow {
+    /// Says that the protection is pending at the other sites too. No site has this bit.
+    pub(crate) const EVERY_SITE_BIT: u64 = 1 << crate::MAX_QUANTITY.ilog2();
+
     /// Returns the name of a member's key in [`Table::Acknowledgement`](super::Table::Acknowledgement).
     pub(crate) fn format_key_name(name: &str, key: &kumo_log::PublicKey) -> String {
         format!("{name}/{}", super::compute_key_id(key))
@@ -74,7 +78,7 @@ impl ProtectionRow {
     }
 
     /// Whether `site` is in `site_hashes`, the value of [`Table::FirstGrant`] with an empty site. Without one, it may be.
-    pub(crate) fn is_site_listed(site_hashes: Option<&[u8]>, site: &[u8]) -> bool {
+    fn is_site_listed(site_hashes: Option<&[u8]>, site: &[u8]) -> bool {
         let hash = Self::hash_site(site);
         site_hashes.is_none_or(|bytes| {
             iter_fields(bytes)
@@ -82,9 +86,48 @@ impl ProtectionRow {
         })
     }
 
-    /// Whether `site` may have had stock before the protection.
-    pub(crate) fn has_site(&self, site: &[u8]) -> bool {
+    /// Whether its writer may have seen stock at `site`. `site_hashes` is as in [`Self::is_site_listed`].
+    pub(crate) fn has_site(&self, site_hashes: Option<&[u8]>, site: &[u8]) -> bool {
         self.site_mask & Self::compute_site_bit(site) != 0
+            && Self::is_site_listed(site_hashes, site)
+    }
+
+    /// Whether `value`, of its table in another view, is this start of the protection.
+    pub(crate) fn is_stored_in(&self, value: Option<Vec<u8>>) -> Result<bool, ViewError> {
+        let row: Option<Self> = value.as_deref().map(super::decode_record).transpose()?;
+        Ok(row.is_some_and(|row| row.stamp == self.stamp))
+    }
+
+    /// Whether it is pending at every site until the owner's first division there, under `rules_version`.
+    pub(crate) fn has_every_site(&self, rules_version: u32) -> bool {
+        self.site_mask & Self::EVERY_SITE_BIT != 0
+            && crate::Addition::KnownProtections.is_in(rules_version)
+    }
+}
+
+/// What the rules know about the stock of a protected item at one site that a writer without the protection may have.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub struct EarlyStockRow {
+    /// The [stamp](ProtectionRow::stamp) of the protection.
+    pub stamp: u64,
+    /// The stock rows that have started under it, until the site's first division. Any other row precedes it.
+    pub new_row_count: u64,
+    /// Whether such a writer has added stock since.
+    pub has_early_inflow: bool,
+}
+
+impl EarlyStockRow {
+    /// Returns `row` if it belongs to the protection with `stamp`, and else an empty one.
+    pub(crate) fn select_row(row: Option<Self>, stamp: u64) -> Self {
+        row.filter(|row| row.stamp == stamp).unwrap_or(Self {
+            stamp,
+            ..Self::default()
+        })
+    }
+
+    /// Returns what a division records to end the site's wait. One that has not seen an early inflow does not end that.
+    pub(crate) fn compute_wait_stamp(&self) -> u64 {
+        self.stamp | u64::from(self.has_early_inflow) << u32::BITS
     }
 }
 

@@ -4,6 +4,7 @@ use kumo_log::codec;
 use kumo_view::Slot;
 
 use super::{Executor, describe_stock, quote_name};
+use crate::Addition;
 use crate::reason::{INSUFFICIENT_STOCK, NOT_OWNER};
 use crate::rows::{EscrowRow, ItemRow, RecountCauses, SiteRow, StockKey, StockRow, Table};
 
@@ -101,16 +102,35 @@ impl Executor<'_> {
     }
 
     /// Flags a protected `row` that the entry counts or gives unreserved stock, if a member may have had that entry before
-    /// it lost its writes. `slot` has the state before `row`.
+    /// it lost its writes. Records the age of that stock for a later loss. `slot` has the state before `row`.
     #[inline(never)]
     pub(super) fn flag_late_goods(&mut self, slot: Slot, key: StockKey<'_>, row: &mut StockRow) {
         let old_row = self.read_stock(slot);
         let is_counted = row.counts != old_row.counts.advance(row.period - old_row.period);
-        if (row.unreserved_quantity() <= old_row.unreserved_quantity() && !is_counted)
+        let [old_quantity, quantity] = [&old_row, row].map(StockRow::unreserved_quantity);
+        if quantity == 0 && old_quantity > 0 && self.has(Addition::UnreservedAge) {
+            let slot = self.resolve_row(Table::UnreservedSince, &key.names());
+            if self.transaction.get(slot).is_some() {
+                self.transaction.delete(slot);
+            }
+        }
+        if (quantity <= old_quantity && !is_counted)
             || !self.has_rules_6()
             || self.is_escrow_owner(key).is_none()
         {
             return;
+        }
+        self.record_early_stock(key, old_row);
+        if quantity > 0 && self.has(Addition::UnreservedAge) {
+            let slot = self.resolve_row(Table::UnreservedSince, &key.names());
+            let old_count = match old_quantity {
+                0 => u64::MAX,
+                _ => self.read_record(slot).unwrap_or(0),
+            };
+            self.write_record(
+                slot,
+                old_count.min(self.find_checkpoint_count().unwrap_or(0)),
+            );
         }
         let [site_count, mut default_count] = [key.site, EscrowRow::DEFAULT_SITE]
             .map(|site| self.find_record(Table::OwnerLoss, &[site]).unwrap_or(0));

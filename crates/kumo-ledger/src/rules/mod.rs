@@ -8,6 +8,7 @@ mod count;
 mod decision;
 pub(crate) mod earlier;
 mod escrow;
+mod grants;
 mod keys;
 mod line_records;
 mod loss;
@@ -111,6 +112,8 @@ pub struct Executor<'a> {
     message: String,
     /// For the precheck, the key of each protected row whose claim exceeds the writer's share, and who has the rest.
     pub(crate) share_advice: Vec<(Vec<u8>, String)>,
+    /// For the precheck, the value of the entry's field [`PROTECTIONS`](crate::tag::PROTECTIONS).
+    pub(crate) recorded_protections: Vec<[u8; 4]>,
     /// While the precheck checks an outflow of a completed movement, the key of its row. Otherwise it is empty.
     checked_outflow: Vec<u8>,
     /// The `operation_index` and `checked_outflow` of each refusal, if the first is that of such an outflow.
@@ -154,6 +157,7 @@ impl<'a> Executor<'a> {
             failed_index: 0,
             message: String::new(),
             share_advice: Vec::new(),
+            recorded_protections: Vec::new(),
             checked_outflow: Vec::new(),
             refused_lines: Default::default(),
         }
@@ -216,6 +220,7 @@ impl<'a> Executor<'a> {
                     }
                     Action::Reconcile { .. }
                     | Action::TransferEscrow { .. }
+                    | Action::Escrow(_)
                     | Action::VerifyClock => false,
                     // The escrow owner's node writes these again by itself.
                     Action::Reserve {
@@ -315,7 +320,7 @@ impl<'a> Executor<'a> {
                 quantity,
                 holder,
             } => {
-                self.reserve_stock(reservation, *stock, *quantity, *holder);
+                self.reserve_stock(reservation, *stock, *quantity, *holder, observed);
                 self.record_first_grant(*stock, observed)
             }
             Action::ReleaseReservation(name) => self.release_reservation(name, observed),
@@ -337,6 +342,7 @@ impl<'a> Executor<'a> {
                 to,
                 granted_at,
             } => self.transfer_escrow(site, [from, to], *granted_at),
+            Action::Escrow(action) => self.execute_escrow_action(action, observed),
             Action::VerifyClock => {}
         }
         self.operation_index += 1;

@@ -40,7 +40,7 @@ impl Executor<'_> {
             });
         } else if !self.is_rejected() {
             let key = movement.lines[0].get_key(movement.destination.unwrap_or_default());
-            self.record_recount_request(key, operation.note);
+            self.record_recount_note(key, operation.note);
         }
         if !matches!(movement.kind, MovementKind::Stock) {
             causes = self.execute_other_postings(movement, operation, causes);
@@ -239,6 +239,12 @@ impl Executor<'_> {
         if !is_claim {
             return;
         }
+        // No other member can take the owner's goods, so only a count that includes this claim could make it fail.
+        let is_owner_claim =
+            is_owner == Some(true) && !movement.options.overrides_escrow && quantity > 0;
+        if is_owner_claim && self.is_merged_grant() && self.has_recorded_protection(key.item) {
+            return;
+        }
         if operation.type_tag != tag::STOCK_ADJUST {
             self.check_hold(key);
         }
@@ -260,6 +266,9 @@ impl Executor<'_> {
         let is_override = movement.options.overrides_escrow && self.is_escrow_owner(key).is_some();
         if !is_override || posting.delta.unsigned_abs() > row.quantity() {
             self.check_unreserved(key, quantity, row);
+        }
+        if is_owner_claim && !is_completed && self.mode == Mode::Precheck && !self.has_failed() {
+            self.record_known_protection(key.item);
         }
     }
 

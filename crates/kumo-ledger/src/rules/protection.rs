@@ -1,13 +1,19 @@
 //! From version 6 on: the start of an item's protection, and the automatic statements with which devices get shares.
 
 use kumo_log::codec;
+use kumo_log::field::Value;
+use kumo_view::Slot;
 
 use super::{Executor, Mode};
 use crate::escrow::{
     ACKNOWLEDGEMENT_NOTE, HOLDER_LOSS_NOTE, LOSS_NOTE, REMOVAL_NOTE, REQUEST_NOTE, ReplacedLimits,
 };
-use crate::operation::{Action, Instance, Observed, Operation, Policy};
-use crate::rows::{ProtectionRow, StockKey, Table, compute_key_id};
+use crate::names::iter_fields;
+use crate::operation::{Action, Instance, Observed, Operation, Policy, RecountCause, SiteList};
+use crate::rows::{
+    Counter, EarlyStockRow, ProtectionRow, StockKey, StockRow, Table, compute_key_id,
+};
+use crate::{Addition, tag};
 
 /// The row of [`Table::Acknowledgement`] with the last [`ProtectionRow::sequence_number`]. No item has an empty name.
 const SEQUENCE_KEY: [&[u8]; 2] = [b"", b""];
@@ -32,32 +38,40 @@ impl Executor<'_> {
     /// Stores a [statement](Self::is_statement), which concerns only its writer.
     pub(super) fn record_statement(&mut self, policy: &Policy<'_>, observed: &Observed) {
         match *policy {
-            Policy::SetItem { item, .. } => {
-                let writer = self.context.writer;
-                let name = ProtectionRow::format_key_name(&writer.name, &writer.key);
-                self.record_stamp(
-                    Table::Acknowledgement,
-                    [item, name.as_bytes()],
-                    observed.counter,
-                );
-                if let Some(Instance::Stamp(stamp)) = observed.instance
-                    && let Some(mut row) = self.find_protection(item)
-                    && row.stamp == stamp
-                    && row.confirmed_count.is_none()
-                {
-                    row.confirmed_count = self.find_checkpoint_count();
-                    let slot = self.resolve_row(Table::Protection, &[item]);
-                    self.transaction.put(slot, &codec::encode(&row));
-                }
-            }
+            Policy::SetItem { item, .. } => self.record_acknowledgement(item, observed),
             Policy::SetMemberSites { sites, .. } => {
-                let slot = self.resolve_row(Table::ShareRequest, &[self.writer()]);
-                let key_id = compute_key_id(&self.context.writer.key);
-                self.transaction
-                    .put(slot, &codec::encode(&(key_id, sites.unwrap_or_default().0)));
+                self.record_requested_sites(sites.unwrap_or_default())
             }
             _ => {}
         }
+    }
+
+    /// Records that the writer has received the protection of `item` whose stamp is in `observed`.
+    pub(super) fn record_acknowledgement(&mut self, item: &[u8], observed: &Observed) {
+        let writer = self.context.writer;
+        let name = ProtectionRow::format_key_name(&writer.name, &writer.key);
+        self.record_stamp(
+            Table::Acknowledgement,
+            [item, name.as_bytes()],
+            observed.counter,
+        );
+        if let Some(Instance::Stamp(stamp)) = observed.instance
+            && let Some(mut row) = self.find_protection(item)
+            && row.stamp == stamp
+            && row.confirmed_count.is_none()
+        {
+            row.confirmed_count = self.find_checkpoint_count();
+            let slot = self.resolve_row(Table::Protection, &[item]);
+            self.transaction.put(slot, &codec::encode(&row));
+        }
+    }
+
+    /// Replaces the sites whose shares the writer requests.
+    pub(super) fn record_requested_sites(&mut self, sites: SiteList<'_>) {
+        let slot = self.resolve_row(Table::ShareRequest, &[self.writer()]);
+        let key_id = compute_key_id(&self.context.writer.key);
+        self.transaction
+            .put(slot, &codec::encode(&(key_id, sites.0)));
     }
 
     /// Records that the owner of `stock` has found no obstacle to the protection in `observed`, or has flagged it.
@@ -71,11 +85,20 @@ impl Executor<'_> {
         }
     }
 
-    /// Records the cause that the `note` of a node's recount request names, so that its planner does not repeat it.
+    /// Records the cause that the `note` of an adjustment by 0 names.
     #[cold]
-    pub(super) fn record_recount_request(&mut self, stock: StockKey<'_>, note: Option<&[u8]>) {
+    pub(super) fn record_recount_note(&mut self, stock: StockKey<'_>, note: Option<&[u8]>) {
         match note {
-            Some(REMOVAL_NOTE) => {
+            Some(REMOVAL_NOTE) => self.record_recount_request(stock, RecountCause::Removal),
+            Some(HOLDER_LOSS_NOTE) => self.record_recount_request(stock, RecountCause::HolderLoss),
+            _ => {}
+        }
+    }
+
+    /// Records the `cause` of a node's recount request, so that its planner does not repeat it.
+    pub(super) fn record_recount_request(&mut self, stock: StockKey<'_>, cause: RecountCause) {
+        match cause {
+            RecountCause::Removal => {
                 let counter = self.find_pending_protection(stock);
                 self.record_first_grant(
                     stock,
@@ -85,14 +108,13 @@ impl Executor<'_> {
                     },
                 );
             }
-            Some(HOLDER_LOSS_NOTE) => {
+            RecountCause::HolderLoss => {
                 let slot = self.resolve_row(
                     Table::OwnerLoss,
                     &[stock.site, stock.item, stock.lot, self.writer()],
                 );
                 self.write_record(slot, self.find_checkpoint_count().unwrap_or(0));
             }
-            _ => {}
         }
     }
 
@@ -167,17 +189,83 @@ impl Executor<'_> {
         self.find_record(Table::Protection, &[item])
     }
 
-    /// Returns the stamp of the protection of `key`, if its site had stock before it and has had no grant since.
+    /// Returns the [stamp of the wait](EarlyStockRow::compute_wait_stamp) of `key`, if its site may have had stock before
+    /// the protection and has had no grant since.
     pub(crate) fn find_pending_protection(&mut self, key: StockKey<'_>) -> Option<u64> {
-        let stamp = (self
-            .find_protection(key.item)
-            .filter(|row| row.has_site(key.site)))?
-        .stamp;
-        if self.find_record(Table::FirstGrant, &[key.item, key.site]) == Some(stamp) {
-            return None;
-        }
+        let row = (self.find_protection(key.item)).filter(|row| row.site_mask != 0)?;
+        let has_every_site = row.has_every_site(self.context.rules_version());
+        let stamp = match has_every_site {
+            true => self.find_early_stock(key, row.stamp).1.compute_wait_stamp(),
+            false => row.stamp,
+        };
+        let is_pending = self.find_record(Table::FirstGrant, &[key.item, key.site]) != Some(stamp)
+            && (has_every_site || self.has_seen_stock(key, &row));
+        is_pending.then_some(stamp)
+    }
+
+    /// Whether the writer of `protection` may have seen stock at the site of `key`.
+    pub(crate) fn has_seen_stock(&mut self, key: StockKey<'_>, protection: &ProtectionRow) -> bool {
         let slot = self.resolve_row(Table::FirstGrant, &[key.item, b""]);
-        ProtectionRow::is_site_listed(self.transaction.get(slot), key.site).then_some(stamp)
+        protection.has_site(self.transaction.get(slot), key.site)
+    }
+
+    fn find_early_stock(&mut self, key: StockKey<'_>, stamp: u64) -> (Slot, EarlyStockRow) {
+        let slot = self.resolve_row(Table::EarlyStock, &[key.item, key.site]);
+        (
+            slot,
+            EarlyStockRow::select_row(self.read_record(slot), stamp),
+        )
+    }
+
+    fn encode_protection_stamp(&mut self, item: &[u8]) -> [u8; 4] {
+        (self.find_protection(item).map_or(0, |row| row.stamp) as u32).to_be_bytes()
+    }
+
+    /// Whether the entry records that its writer had the protection of `item`.
+    pub(super) fn has_recorded_protection(&mut self, item: &[u8]) -> bool {
+        let stamp = self.encode_protection_stamp(item);
+        iter_fields(self.bytes).any(|field| {
+            matches!(field, (tag::PROTECTIONS, Value::Bytes(stamps)) if stamps.as_chunks().0.contains(&stamp))
+        })
+    }
+
+    /// Makes the precheck record that.
+    pub(super) fn record_known_protection(&mut self, item: &[u8]) {
+        let stamp = self.encode_protection_stamp(item);
+        if self.has(Addition::KnownProtections) && !self.recorded_protections.contains(&stamp) {
+            self.recorded_protections.push(stamp);
+        }
+    }
+
+    /// Follows a count of the protected row `key`, or an increase of its unreserved stock. It had `old_row` before. A
+    /// writer that lacked the protection may issue those goods, so its site waits for acknowledgements, also once more.
+    pub(super) fn record_early_stock(&mut self, key: StockKey<'_>, mut old_row: StockRow) {
+        let version = self.context.rules_version();
+        let Some(ProtectionRow { stamp, .. }) =
+            (self.find_protection(key.item)).filter(|row| row.has_every_site(version))
+        else {
+            return;
+        };
+        let name =
+            ProtectionRow::format_key_name(&self.context.writer.name, &self.context.writer.key);
+        let mut is_early =
+            self.find_record(Table::Acknowledgement, &[key.item, name.as_bytes()]) != Some(stamp);
+        if is_early && self.mode == Mode::Precheck {
+            self.record_known_protection(key.item);
+        }
+        is_early =
+            is_early && self.mode != Mode::Precheck && !self.has_recorded_protection(key.item);
+        // The result must not depend on whether the view has collected the row.
+        old_row.advance_to(self.period);
+        let is_new = old_row.balance == 0
+            && old_row.reports == Counter::default()
+            && self.find_pending_protection(key).is_some();
+        if is_early || is_new {
+            let (slot, mut row) = self.find_early_stock(key, stamp);
+            row.new_row_count += u64::from(is_new);
+            row.has_early_inflow |= is_early;
+            self.write_record(slot, row);
+        }
     }
 
     /// Whether a merge lets a claim take unreserved stock of `key`, because its writer may not have had the protection.

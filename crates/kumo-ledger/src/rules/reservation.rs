@@ -1,9 +1,10 @@
 //! Reservations, and the shares of protected stock.
 
-use super::{Executor, Mode, describe_stock, quote_name};
+use super::{Executor, describe_stock, quote_name};
+use crate::Addition;
 use crate::operation::{EARLIER_RULES_PERIOD, Instance, Movement, Observed, Posting};
 use crate::reason::{ALREADY_EXISTS, INSUFFICIENT_STOCK, NOT_FOUND, NOT_OWNER};
-use crate::rows::{RecountCauses, Reservation, StockKey, Table, format_share_name};
+use crate::rows::{RecountCauses, Reservation, StockKey, StockRow, Table, format_share_name};
 
 impl Executor<'_> {
     pub(crate) fn is_share(&self, name: &[u8], holder: Option<&[u8]>, stock: StockKey<'_>) -> bool {
@@ -17,42 +18,29 @@ impl Executor<'_> {
         stock: StockKey<'_>,
         quantity: u64,
         holder: Option<&[u8]>,
+        observed: &Observed,
     ) {
         // Its holder may already spend what the owner has granted, so no merge may free that again.
         let is_grant = self.has_rules_6()
-            && self.mode == Mode::Apply
-            && !self.transaction.is_rejected_by_writer()
+            && self.is_merged_grant()
             && self.is_escrow_owner(stock) == Some(true);
         if !is_grant {
             self.check_site(stock.site);
         }
-        let is_share = self.is_share(name, holder, stock);
-        let holder = holder.unwrap_or(self.writer());
-        let mut reservation = Reservation {
-            stamp: self.compute_stamp(),
-            drawn_quantity: 0,
-            quantity,
-            stock,
-            holder,
-            granted_at: if is_share || self.has_rules_6() {
-                self.find_checkpoint_count().unwrap_or(0)
-            } else {
-                0
-            },
-        };
-        let slot = self.resolve_row(Table::Reservation, &[name]);
-        match self.transaction.get(slot).map(Reservation::decode) {
-            None => {}
-            Some(Ok(old)) if is_share && (old.holder, old.stock) == (holder, stock) => {
-                (reservation.stamp, reservation.drawn_quantity) = (old.stamp, old.drawn_quantity);
-                reservation.granted_at = old.granted_at;
-                reservation.quantity = quantity.saturating_add(old.quantity);
-            }
-            Some(_) => self.reject(ALREADY_EXISTS, || {
-                format!("a reservation named {} is open", quote_name(name))
-            }),
+        let mut drawn_quantity = 0;
+        if observed.is_guaranteed && self.has(Addition::Grants) {
+            drawn_quantity = self.draw_share(&Posting {
+                key: stock,
+                nominal_delta: -(quantity as i64),
+                delta: 0,
+                observed_counts: 0,
+            });
         }
-        self.transaction.put(slot, &reservation.encode());
+        if !self.add_reservation(name, stock, quantity, holder.unwrap_or(self.writer())) {
+            self.reject(ALREADY_EXISTS, || {
+                format!("a reservation named {} is open", quote_name(name))
+            });
+        }
         if !is_grant {
             self.check_hold(stock);
         }
@@ -65,11 +53,52 @@ impl Executor<'_> {
             });
         }
         self.update_stock(stock, &mut |this, row| {
+            row.reserved = row.reserved.saturating_sub(drawn_quantity);
             if !is_grant {
                 this.check_unreserved(stock, quantity, row);
             }
             row.reserved = row.reserved.saturating_add(quantity);
         });
+    }
+
+    /// Opens the reservation `name`, or adds to it if it is the share of `holder`. Returns `false` if another has the name.
+    pub(super) fn add_reservation(
+        &mut self,
+        name: &[u8],
+        stock: StockKey<'_>,
+        quantity: u64,
+        holder: &[u8],
+    ) -> bool {
+        let is_share = self.is_share(name, Some(holder), stock);
+        let mut reservation = Reservation {
+            stamp: self.compute_stamp(),
+            drawn_quantity: 0,
+            quantity,
+            stock,
+            holder,
+            granted_at: if is_share || self.has_rules_6() {
+                self.find_checkpoint_count().unwrap_or(0)
+            } else {
+                0
+            },
+        };
+        // The holder may have spent a grant in lost writes, which arrives after a later one of another member.
+        let has_several_grantors = self.has(Addition::Grants);
+        let slot = self.resolve_row(Table::Reservation, &[name]);
+        match self.transaction.get(slot).map(Reservation::decode) {
+            None => {}
+            Some(Ok(old)) if is_share && (old.holder, old.stock) == (holder, stock) => {
+                (reservation.stamp, reservation.drawn_quantity) = (old.stamp, old.drawn_quantity);
+                reservation.granted_at = match has_several_grantors {
+                    true => old.granted_at.min(reservation.granted_at),
+                    false => old.granted_at,
+                };
+                reservation.quantity = quantity.saturating_add(old.quantity);
+            }
+            Some(_) => return false,
+        }
+        self.transaction.put(slot, &reservation.encode());
+        true
     }
 
     pub(super) fn release_reservation(&mut self, name: &[u8], observed: &Observed) {
@@ -112,15 +141,20 @@ impl Executor<'_> {
             }
             row.reserved = row.reserved.saturating_sub(quantity);
             if this.has_rules_6() && !causes.is_empty() {
-                row.add_causes(causes, this.context.id);
-                // A count that has not seen the flag may precede the unknown writes, so it must not clear it.
-                // A merge may reject the release, so no entry that a count has missed may take its place.
-                this.execute_with_unique_weight(|this| row.reports.current += this.report_weight);
+                this.request_recount(row, causes);
             }
         });
     }
 
-    fn reduce_reservation(
+    /// Flags `row` for an operation that has no posting.
+    pub(super) fn request_recount(&mut self, row: &mut StockRow, causes: RecountCauses) {
+        row.add_causes(causes, self.context.id);
+        // A count that has not seen the flag may precede the unknown writes, so it must not clear it.
+        // A merge may reject the operation, so no entry that a count has missed may take its place.
+        self.execute_with_unique_weight(|this| row.reports.current += this.report_weight);
+    }
+
+    pub(super) fn reduce_reservation(
         &mut self,
         slot: kumo_view::Slot,
         reservation: &mut Reservation<'_>,

@@ -512,6 +512,16 @@ impl Fleet {
         }
     }
 
+    /// Returns the disk of a wiped node that has got only the checkpoints of `source`.
+    pub fn copy_confirmed_view(&self, source: usize) -> Disk {
+        let checkpoint_count = self.disks[source].checkpoint_count;
+        Disk {
+            entries: self.checkpoints[checkpoint_count].entries.clone(),
+            checkpoint_count,
+            ..Disk::default()
+        }
+    }
+
     pub fn restore_disk(&mut self, node: usize, backup: Disk) {
         self.trace
             .push(format!("node {node} is restored to {:?}", backup.entries));

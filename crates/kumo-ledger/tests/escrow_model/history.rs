@@ -1,6 +1,6 @@
 //! One random history: the work of clerks and admins, faults, and a final stocktake.
 
-use kumo_ledger::{FIRST_PERIOD_RULES_VERSION, query};
+use kumo_ledger::{FIRST_PERIOD_RULES_VERSION, RULES_VERSION_6, query};
 use kumo_view::Conflict;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
@@ -14,8 +14,8 @@ use crate::fleet::{
 use crate::shelves::{ITEM, ROWS, Shelves, build_operation, list_named_reservations};
 
 const STEP_COUNT: usize = 90;
-/// A demand, its repetition, the answer, the releases, the grant and its arrival take one round each at most.
-const DEMAND_ROUND_COUNT: usize = 6;
+/// A demand, the offers, their acceptance, the grants and their arrival take one round each at most.
+const DEMAND_ROUND_COUNT: usize = 5;
 const DAY_MS: i64 = 86_400_000;
 const NORTH_DEVICES: [usize; 4] = [2, 3, REPLACED_DEVICE, SPARE_DEVICE];
 /// With at least this quantity on its shelf, each device of a site must have a part.
@@ -44,6 +44,7 @@ enum Action {
     ToggleSite,
     ToggleRole,
     Restore,
+    Wipe,
     ToggleClock,
     StartPeriod,
     Replace,
@@ -64,11 +65,11 @@ const COMMON_ACTIONS: [(Action, u32); 16] = [
 ];
 /// Each history has about a third of these.
 #[rustfmt::skip]
-const OPTIONAL_ACTIONS: [(Action, u32); 14] = [
+const OPTIONAL_ACTIONS: [(Action, u32); 15] = [
     (Action::Mistype, 3), (Action::Steal, 2), (Action::Override, 2), (Action::Dispatch, 4), (Action::ToggleHold, 4),
     (Action::SetOwner, 3), (Action::ToggleSite, 3), (Action::ToggleRole, 2), (Action::Restore, 3),
     (Action::ToggleClock, 2), (Action::StartPeriod, 1), (Action::Replace, 2), (Action::FailJoin, 1),
-    (Action::ToggleLan, 2),
+    (Action::ToggleLan, 2), (Action::Wipe, 3),
 ];
 
 /// A receipt that records `error` more than `quantity`.
@@ -96,7 +97,9 @@ pub struct History {
     forgotten_entries: EntrySet,
     /// The version to which the history has yet to raise its rules.
     next_rules_version: Option<u32>,
-    /// The checkpoint count after the raise.
+    /// The version to which it raises them after that, with every fault allowed meanwhile.
+    last_rules_version: Option<u32>,
+    /// The checkpoint count after the first raise.
     raise_count: usize,
     /// The entry that has protected existing stock, until every writer has it, and each entry without it, as confirmed.
     pending_protection: Option<usize>,
@@ -107,15 +110,32 @@ fn is_awaited(has_idle_members: bool, node: usize) -> bool {
     node != UNLIMITED_DEVICE || !has_idle_members
 }
 
+/// Returns what `operation` adds to reservations.
+fn sum_granted_quantities(operation: &Value) -> u64 {
+    let get_quantity = |object: &Value| object["quantity"].as_u64().unwrap();
+    match operation["type"].as_str().unwrap() {
+        "stock.reserve" => get_quantity(operation),
+        "escrow.divide" | "escrow.grant" => (operation["shares"]
+            .as_array()
+            .unwrap()
+            .iter()
+            .map(get_quantity))
+        .sum(),
+        _ => 0,
+    }
+}
+
 impl History {
     /// Starts under the rules of release 0.3.0. A fifth of the histories raise them to `rules_version` during the work,
-    /// and the others before it. Another fifth protect the item only after that raise.
+    /// and the others before it. Another fifth protect the item only after that raise. In a third, that raise is to
+    /// version 6, and a second one follows during the work.
     pub fn new(seed: u64, rules_version: u32) -> Self {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         let has_rules_6 = rules_version > FIRST_PERIOD_RULES_VERSION;
         let variant = random.random_range(0..5);
         let (has_late_raise, has_late_protection) = (variant == 0, variant == 1 && has_rules_6);
         let has_idle_members = has_rules_6 && random.random_bool(0.1);
+        let has_second_raise = rules_version > RULES_VERSION_6 && random.random_ratio(1, 3);
         let mut history = Self {
             has_rules_6,
             has_idle_members,
@@ -127,7 +147,12 @@ impl History {
             deliveries: Vec::new(),
             demotion_counts: [0; _],
             forgotten_entries: EntrySet::new(),
-            next_rules_version: Some(rules_version),
+            next_rules_version: Some(if has_second_raise {
+                RULES_VERSION_6
+            } else {
+                rules_version
+            }),
+            last_rules_version: has_second_raise.then_some(rules_version),
             raise_count: 0,
             pending_protection: None,
         };
@@ -173,6 +198,8 @@ impl History {
         if let Some(rules_version) = self.next_rules_version.take() {
             self.fleet.raise_rules(rules_version);
             self.raise_count = self.fleet.checkpoints.len() - 1;
+        } else if let Some(rules_version) = self.last_rules_version.take() {
+            self.fleet.raise_rules(rules_version);
         }
     }
 
@@ -190,7 +217,7 @@ impl History {
             // A device that lacks a move which precedes the protection is not awaited at its former site.
             ToggleSite if self.lacks_protection(node % HUB_COUNT) => true,
             FailJoin if self.pending_protection.is_some() => true,
-            ToggleSite | ToggleRole | Restore | Replace | FailJoin | ToggleHold | Count
+            ToggleSite | ToggleRole | Restore | Wipe | Replace | FailJoin | ToggleHold | Count
             | Mistype | Steal | Override => {
                 let has_raise =
                     |&node: &usize| self.fleet.disks[node].checkpoint_count >= self.raise_count;
@@ -226,7 +253,7 @@ impl History {
             self.run_action(action);
             self.check_spenders()?;
         }
-        self.raise_rules();
+        (0..2).for_each(|_| self.raise_rules());
         self.fleet.run_until_idle()?;
         self.check_spenders()?;
         self.check_outcomes()?;
@@ -305,7 +332,7 @@ impl History {
             return Ok(());
         }
         let fleet = &self.fleet;
-        let is_doubtful = |&(index, entry): &(usize, &crate::fleet::Entry)| {
+        let is_doubtful = |index: usize, entry: &crate::fleet::Entry| {
             let demotion_count = self.demotion_counts[entry.writer];
             members.iter().map(|&node| &fleet.disks[node]).any(|disk| {
                 disk.entries.contains(&index)
@@ -317,9 +344,9 @@ impl History {
             })
         };
         let excused_quantity = (fleet.entries.iter().enumerate())
-            .filter(|(_, entry)| entry.json["type"] == "stock.reserve")
-            .filter(is_doubtful)
-            .map(|(_, entry)| entry.json["quantity"].as_u64().unwrap())
+            .map(|(index, entry)| (index, entry, sum_granted_quantities(&entry.json)))
+            .filter(|&(index, entry, quantity)| quantity > 0 && is_doubtful(index, entry))
+            .map(|(_, _, quantity)| quantity)
             .sum();
         (self.shelves).check_spenders(&mut self.fleet, &members, excused_quantity)
     }
@@ -468,8 +495,8 @@ impl History {
         }
     }
 
-    fn restore_node(&mut self, node: usize) {
-        let (disks, backup) = (&self.fleet.disks, self.backups[node].clone());
+    fn restore_node(&mut self, node: usize, backup: Disk) {
+        let disks = &self.fleet.disks;
         let is_forgotten = |index: &&usize| {
             self.fleet.entries[**index].writer == node && !disks[LEADER].entries.contains(index)
         };
@@ -571,11 +598,14 @@ impl History {
                 let issue = build_operation("issue", row, json!({"quantity": 2 * quantity}));
                 self.fleet.waiting_operations[node] = Some(issue);
                 self.fleet.run_incremental_planner(node);
+                // The demand proceeds with some holders, and is interrupted at any step.
+                let nodes = [peer, follower, node];
+                (0..self.random.random_range(0..4)).for_each(|_| self.run_lan_round(&nodes));
             }
             Action::Withdraw => self.fleet.shortages[node].clear(),
             Action::JoinLan => {
                 let nodes = NORTH_DEVICES.map(|device| if device == peer { node } else { device });
-                (0..=quantity % 3).for_each(|_| self.run_lan_round(&nodes));
+                (0..=quantity % 4).for_each(|_| self.run_lan_round(&nodes));
             }
             Action::ToggleLan => {
                 let setting =
@@ -643,7 +673,16 @@ impl History {
             Action::SetOwner => self.set_owner(admin, row),
             Action::ToggleSite => self.set_site(admin, [2, REPLACED_DEVICE][peer % 2], site),
             Action::ToggleRole => self.toggle_role(follower),
-            Action::Restore => self.restore_node(follower),
+            Action::Restore => self.restore_node(follower, self.backups[follower].clone()),
+            Action::Wipe => {
+                // Only a member can supply the view.
+                let source = if self.list_members().contains(&peer) {
+                    peer
+                } else {
+                    LEADER
+                };
+                self.restore_node(follower, self.fleet.copy_confirmed_view(source))
+            }
             Action::ToggleClock => self.fleet.clock_errors_ms[follower] ^= 200 * DAY_MS,
             Action::StartPeriod => self.fleet.start_period(),
         }

@@ -238,6 +238,29 @@ fn claim_of_the_owner_applies_after_a_concurrent_count_that_includes_it() {
     }
 }
 
+#[test]
+fn protected_line_of_the_owner_applies_beside_an_unprotected_one_after_a_concurrent_count() {
+    for items in [["rice", "oil"], ["oil", "rice"]] {
+        let mut view = protect_rice(10);
+        view.set_escrow_owner("bo");
+        view.write(
+            "ana",
+            build_stock("receive", json!({"item": "oil", "quantity": 10})),
+        );
+        let lines = items.map(|item| json!({"item": item, "quantity": 8}));
+        let dispatch = json!({"type": "shipment.dispatch", "shipment": "trip-1", "from": "north", "to": "south", "lines": lines});
+        let dispatch = view.write_offline("bo", dispatch);
+        view.write("ana", build_count(2));
+        let mut other_view = view.clone();
+        assert_eq!(view.merge(&dispatch), APPLIED);
+        other_view.write(
+            "ana",
+            build_stock("issue", json!({"item": "oil", "quantity": 5})),
+        );
+        assert_eq!(other_view.merge(&dispatch), "insufficient_stock");
+    }
+}
+
 /// Unlike a draw on a reservation, it is rejected if its writer loses the site.
 #[test]
 fn issue_of_the_owner_is_not_guaranteed() {

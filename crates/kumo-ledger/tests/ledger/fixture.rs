@@ -11,8 +11,8 @@ use kumo_ledger::{
 use kumo_log::{EntryId, LogId, PublicKey};
 use kumo_view::reference::Replay;
 use kumo_view::{
-    Application, Conflict, Context, EntryVisitor, OrderedEntry, OrderedOperation, Periods, Raise,
-    Refusal, RequestPart, RowVisitor, Rows, ViewError, Writer, WriterView,
+    Application, Conflict, Context, OrderedOperation, Periods, Raise, Refusal, RequestPart,
+    RowVisitor, Rows, ViewError, Writer, WriterView,
 };
 use serde_json::{Value, json};
 
@@ -58,8 +58,6 @@ pub struct View {
     pub membership: Membership,
     confirmed: Replay<'static>,
     history: BTreeMap<EntryId, OrderedOperation>,
-    /// The entries in their order, with the checkpoint count at each position.
-    order: Vec<(EntryId, u64)>,
     rules_version: u32,
     /// The checkpoint count at which the current rules start: 0, or 1 after a raise.
     rules_start: u64,
@@ -90,7 +88,6 @@ impl View {
             revoked_writer: None,
             membership: Membership::default(),
             history: BTreeMap::new(),
-            order: Vec::new(),
             rules_version,
             rules_start: (rules_version < kumo_ledger::FIRST_PERIOD_RULES_VERSION).into(),
             checkpoint_count: 0,
@@ -248,7 +245,6 @@ impl View {
         let outcome =
             self.replay
                 .apply_operation(&context, &signed.bytes, signed.is_applied_by_writer);
-        self.order.push((signed.id, self.checkpoint_count));
         self.history.insert(
             signed.id,
             OrderedOperation {
@@ -478,33 +474,6 @@ impl Rows for View {
 
     fn find_rules_version(&self) -> Option<u32> {
         self.replay.find_rules_version()
-    }
-
-    fn visit_recent_entries(
-        &self,
-        checkpoint_count: u64,
-        _: u64,
-        visit: &mut EntryVisitor<'_>,
-    ) -> Result<bool, ViewError> {
-        for (position, &(id, checkpoint_index)) in (0..).zip(&self.order) {
-            let operation = &self.history[&id];
-            if checkpoint_index >= checkpoint_count {
-                visit(&OrderedEntry {
-                    position,
-                    checkpoint_index,
-                    rules_version: self.rules_version,
-                    id,
-                    writer: operation.writer,
-                    outcome: operation.outcome,
-                    timestamp_ms: operation.timestamp_ms,
-                    checkpoint_count: operation.checkpoint_count,
-                    operation: &operation.bytes,
-                    is_applied_by_writer: true,
-                    request: None,
-                })?;
-            }
-        }
-        Ok(true)
     }
 }
 

@@ -504,3 +504,70 @@ fn device_that_loses_data_and_then_becomes_the_owner_spends_only_after_a_count()
     view.write("bo", build_count(40));
     view.write("bo", build_issue(40));
 }
+
+#[test]
+fn protection_waits_for_a_visitor_whose_stock_its_writer_had_not_seen() {
+    for is_receipt_first in [true, false] {
+        let mut view = View::new();
+        view.join_device("ana", 1, Some("north"));
+        view.enrol_device("visitor", 2);
+        let receipt =
+            view.write_offline("visitor", build_stock("receive", json!({"quantity": 100})));
+        let protection = view.write_offline("admin", build_protection(true));
+        let mut entries = [&protection, &receipt];
+        entries.rotate_left(is_receipt_first.into());
+        assert_eq!(entries.map(|entry| view.merge(entry)), [APPLIED; 2]);
+        view.run_planners(&["ana", "admin"]);
+        let message = view.assert_refused("ana", build_issue(1), "not_owner");
+        assert!(message.contains("`visitor`"), "{message}");
+        view.run_planners(&["visitor", "admin"]);
+        view.write("ana", build_issue(100));
+    }
+}
+
+#[test]
+fn receipt_without_the_protection_restarts_the_wait_of_its_site() {
+    for is_division_first in [true, false] {
+        let mut view = View::new();
+        view.join_device("ana", 1, Some("north"));
+        view.join_device("bo", 2, Some("north"));
+        let receipt = view.write_offline("bo", build_stock("receive", json!({"quantity": 100})));
+        view.write("admin", build_protection(true));
+        view.write("admin", build_stock("receive", json!({"quantity": 10})));
+        view.confirm_entries();
+        let division = json!({"type": "escrow.divide", "site": "north", "item": "rice", "shares": [{"holder": "ana", "quantity": 10}]});
+        let bytes = kumo_ledger::parse_recorded_operation(division.to_string().as_bytes());
+        let mut division = view.sign_bytes("admin", bytes.unwrap());
+        assert_eq!(division.refusal.take(), None);
+        let mut entries = [&receipt, &division];
+        entries.rotate_left(is_division_first.into());
+        assert_eq!(entries.map(|entry| view.merge(entry)), [APPLIED; 2]);
+        view.run_planners(&["admin"]);
+        view.write_offline("ana", build_issue(10));
+        view.assert_refused("ana", build_issue(11), "not_owner");
+        view.run_planners(&["bo", "ana", "admin"]);
+        view.write("ana", build_issue(55));
+    }
+}
+
+#[test]
+fn wiped_owner_flags_only_the_stock_that_precedes_its_loss() {
+    let mut view = View::new();
+    view.enrol_device("bo", 1);
+    view.write("admin", build_protection(true));
+    view.set_escrow_owner("bo");
+    view.run_planners(&["bo"]);
+    view = view.with_stock(10);
+    view.start_periods(1);
+    view.write(
+        "admin",
+        build_stock("receive", json!({"quantity": 50, "lot": "new"})),
+    );
+    view.writer_role_start = 1;
+    view.run_planners(&["bo"]);
+    view.assert_refused("bo", build_issue(1), "not_owner");
+    view.write(
+        "bo",
+        build_stock("issue", json!({"quantity": 1, "lot": "new"})),
+    );
+}

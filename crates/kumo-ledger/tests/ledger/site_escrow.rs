@@ -123,10 +123,75 @@ fn each_device_of_an_offline_camp_can_issue_the_whole_shelf() {
 }
 
 #[test]
-fn no_holder_returns_its_share_while_the_owner_is_unreachable() {
+fn holders_pass_shares_while_the_owner_is_unreachable() {
     let mut view = build_stocked_camp();
-    demand_shares(&mut view, &["bo", "cy"], &build_issue(60));
+    demand_shares(&mut view, &["bo", "cy"], &build_issue(61));
     assert_eq!(list_shares(&view), json!({"ana": 30, "bo": 30, "cy": 30}));
+    demand_shares(&mut view, &["bo", "cy"], &build_issue(50));
+    view.write("bo", build_issue(50));
+    run_nodes(&mut view, &["bo", "cy"], &[]);
+    assert_eq!(list_shares(&view), json!({"ana": 30, "cy": 10}));
+}
+
+#[test]
+fn holders_refill_a_device_while_the_owner_is_unreachable() {
+    let mut view = build_stocked_camp();
+    view.write("bo", build_issue(30));
+    run_nodes(&mut view, &["bo", "cy"], &[]);
+    assert_eq!(list_shares(&view), json!({"ana": 30, "bo": 10, "cy": 20}));
+}
+
+#[test]
+fn holder_passes_its_share_whatever_its_clock_shows() {
+    let mut view = build_stocked_camp();
+    demand_shares(&mut view, &["bo"], &build_issue(60));
+    for (name, clock_step_ms) in [("cy", 3_600_000), ("bo", -3_600_000), ("cy", 3_600_000)] {
+        view.timestamp_ms += clock_step_ms;
+        match name {
+            "bo" => demand_shares(&mut view, &[name], &build_issue(60)),
+            _ => run_nodes(&mut view, &[name], &[]),
+        }
+    }
+    view.write("bo", build_issue(60));
+}
+
+#[test]
+fn holder_grants_nothing_for_an_acceptance_that_follows_its_deadline() {
+    let mut view = build_stocked_camp();
+    demand_shares(&mut view, &["bo"], &build_issue(60));
+    run_nodes(&mut view, &["cy"], &[]);
+    demand_shares(&mut view, &["bo"], &build_issue(60));
+    view.timestamp_ms += 6000;
+    run_nodes(&mut view, &["cy"], &[]);
+    assert_eq!(list_shares(&view), json!({"ana": 30, "bo": 30, "cy": 30}));
+}
+
+#[test]
+fn grant_of_a_key_that_may_not_use_the_site_reserves_nothing() {
+    let mut view = build_stocked_camp();
+    view.join_device("di", 4, Some("south"));
+    let grant = json!({"type": "escrow.grant", "site": "north", "item": "rice", "shares": [{"holder": "di", "quantity": 50}]});
+    assert!(parse_operation(grant.to_string().as_bytes()).is_err());
+    let bytes = kumo_ledger::parse_recorded_operation(grant.to_string().as_bytes()).unwrap();
+    let signed = view.sign_bytes("di", bytes);
+    view.merge(&signed);
+    assert!(signed.refusal.is_some());
+    assert_eq!(list_shares(&view), json!({"ana": 30, "bo": 30, "cy": 30}));
+    assert_eq!(view.get_row(["north", "rice", ""]).reserved, 90);
+}
+
+#[test]
+fn owner_reserves_out_of_the_shares() {
+    let mut view = build_stocked_camp();
+    let reservation = build_stock("reserve", json!({"reservation": "clinic", "quantity": 45}));
+    demand_shares(&mut view, &NORTH_DEVICES, &reservation);
+    view.write("ana", reservation);
+    assert_eq!(view.get_row(["north", "rice", ""]).reserved, 90);
+    view.assert_refused("ana", build_issue(1), "insufficient_stock");
+    view.write(
+        "ana",
+        build_stock("issue", json!({"reservation": "clinic", "quantity": 45})),
+    );
 }
 
 #[test]
@@ -140,7 +205,7 @@ fn refusal_names_the_holders_and_a_withdrawn_demand_restores_the_division() {
     demand_shares(&mut view, &["bo", "ana"], &build_issue(90));
     let message = view.assert_refused("bo", build_issue(90), "not_owner");
     assert!(
-        message.contains("lacks 60; `cy` holds 30, the escrow owner `ana` holds 30; connect"),
+        message.contains("lacks 60; `ana` holds 30, `cy` holds 30; connect"),
         "{message}"
     );
     let message = view.assert_refused("bo", build_issue(91), "not_owner");
@@ -158,7 +223,7 @@ fn demand_of_a_device_that_has_left_blocks_no_later_one() {
 }
 
 #[test]
-fn demand_of_a_device_that_left_before_its_repetition_moves_no_share() {
+fn demand_of_a_device_that_left_before_the_offers_moves_no_share() {
     let mut view = build_stocked_camp();
     demand_shares(&mut view, &["cy"], &build_issue(90));
     run_nodes(&mut view, &["ana", "bo"], &[]);
@@ -258,7 +323,7 @@ fn escrow_passes_only_to_a_device_that_runs() {
 }
 
 #[test]
-fn designated_owner_keeps_its_site() {
+fn designated_hub_keeps_its_site_but_no_part() {
     let mut view = build_camp(None);
     view.enrol_device("di", 4);
     view.write(
@@ -267,7 +332,15 @@ fn designated_owner_keeps_its_site() {
     );
     view.write("admin", build_stock("receive", json!({"quantity": 90})));
     run_nodes(&mut view, &["di", "admin", "ana", "bo", "cy"], &[]);
-    assert_eq!(list_shares(&view), json!({"ana": 22, "bo": 22, "cy": 22}));
+    assert_eq!(
+        (
+            view.get_value(Table::Escrow, &["north"]),
+            list_shares(&view)
+        ),
+        (None, json!({"ana": 30, "bo": 30, "cy": 30}))
+    );
+    demand_shares(&mut view, &NORTH_DEVICES, &build_issue(90));
+    view.write("ana", build_issue(90));
 }
 
 #[test]
@@ -278,10 +351,17 @@ fn issue_from_the_confirmed_share_of_the_owner_is_guaranteed() {
 }
 
 #[test]
-fn owner_divides_as_release_0_4_0_does_while_a_holder_has_stated_no_site() {
-    let mut view = build_camp(Some("north"));
-    view.join_device("di", 4, Some("north"));
-    view.write("admin", build_stock("receive", json!({"quantity": 80})));
-    run_nodes(&mut view, &["di", "ana", "bo", "cy"], &[]);
-    assert_eq!(list_shares(&view), json!({"bo": 20, "cy": 20, "di": 20}));
+fn rules_6_divide_as_release_0_4_0_does() {
+    let mut view = View::with_version(kumo_ledger::RULES_VERSION_6);
+    for (name, seed) in NORTH_DEVICES.into_iter().zip(1..) {
+        view.join_device(name, seed, Some("north"));
+    }
+    view.write(
+        "admin",
+        json!({"type": "item.set", "item": "rice", "protected": true}),
+    );
+    view.write("admin", build_stock("receive", json!({"quantity": 91})));
+    demand_shares(&mut view, &["ana", "bo", "cy", "admin"], &build_issue(60));
+    assert_eq!(list_shares(&view), json!({"ana": 30, "bo": 30, "cy": 30}));
+    assert_eq!(view.list_tables(), "EIMMMPUrrrs");
 }

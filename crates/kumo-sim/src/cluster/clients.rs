@@ -58,7 +58,8 @@ impl Cluster {
         let write = WriteId(self.checker.ledger.writes.len());
         let encode = |(offset, json): (usize, &str)| {
             let json = format!(r#"{{"note":"{}",{}"#, format_tag(write, offset), &json[1..]);
-            let bytes = kumo_ledger::parse_operation(json.as_bytes());
+            // A scenario may save what a node plans.
+            let bytes = kumo_ledger::parse_recorded_operation(json.as_bytes());
             bytes.map_err(|error| violation!(Robustness, "operation {json} is invalid: {error}"))
         };
         let texts = operations.iter().map(AsRef::as_ref).enumerate();

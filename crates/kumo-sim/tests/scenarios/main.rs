@@ -14,6 +14,7 @@ mod fast_forward;
 mod fleet_status;
 mod floods;
 mod full_disk;
+mod grants;
 mod history_compaction;
 mod history_repair;
 mod hub_changes;

@@ -28,9 +28,7 @@ fn is_automatic(operation: &Value) -> bool {
     let has_prefix = |field: &str, prefix| {
         (operation[field].as_str()).is_some_and(|text| text.starts_with(prefix))
     };
-    has_prefix("note", "automatic ")
-        || has_prefix("reservation", kumo_ledger::rows::SHARE_PREFIX)
-        || operation["type"] == "escrow.transfer"
+    has_prefix("note", "automatic ") || has_prefix("type", "escrow.")
 }
 
 impl Demo {
@@ -51,9 +49,10 @@ impl Demo {
                     .map(|item| &item["writer"])
             };
             let has_acknowledged = |node: usize| {
-                iter_writers("item.set").any(|name| *name == self.cluster.get_nodes()[node].name)
+                iter_writers("escrow.acknowledge")
+                    .any(|name| *name == self.cluster.get_nodes()[node].name)
             };
-            iter_writers("stock.reserve").count() == HOLDER_COUNT
+            iter_writers("escrow.divide").count() == 1
                 && self.cluster.list_nodes().skip(1).all(has_acknowledged)
         };
         repeat_until(|| self.list_automatic_entries(start), is_complete).await?;
