@@ -26,7 +26,7 @@ use super::limits::{DEFAULT_TIMEOUT, MAX_JSON_BYTES};
 use super::names::filter_by_names;
 use super::operations::{
     Receipts, Wait, adapt_to_view, check_replay, hash_idempotency_key, respond_with_all_receipts,
-    respond_with_receipts, wait_for_saved_entry,
+    respond_with_receipts, wait_for_saved_entries,
 };
 use super::read::{Cost, List, WithLengths, respond_from_view};
 use super::request::{PageQuery, Parameters, PathParameter, ReadQuery, parse_json};
@@ -307,9 +307,9 @@ async fn close_group(
             result => break result?,
         }
     };
-    let timeout = parameters.route.wait.map(|_| parameters.read.timeout());
+    let (wait, timeout) = (parameters.route.wait, parameters.read.timeout());
     check_replay(&state.node, saved)?;
-    let reader = wait_for_saved_entry(&state.node, saved.last(), timeout).await?;
+    let reader = wait_for_saved_entries(&state.node, saved, wait, timeout).await?;
     if writes.is_empty() {
         return respond_with_receipts(reader, saved, true).await;
     }

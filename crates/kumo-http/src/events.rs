@@ -24,7 +24,7 @@ use super::entry_schema::HistoryItem;
 use super::error::{ApiError, ApiResult};
 use super::lengths::Lengths;
 use super::limits::MAX_SMALL_RESPONSE_BYTES;
-use super::operations::{OutcomeName, get_reason_name};
+use super::operations::{Decision, OutcomeName, get_reason_name};
 use super::read::Cost;
 use super::request::ViewName;
 use super::request::{Parameters, serialize_as_text};
@@ -34,6 +34,8 @@ use super::state::ApiState;
 const MAX_STEP_EVENT_COUNT: usize = 64;
 /// An `entries` event for more entries has only their range.
 const MAX_INLINE_ENTRY_COUNT: u64 = 100;
+/// The approximate size of a [`DecidedEntry`] as JSON.
+const DECIDED_ENTRY_BYTES: usize = 128;
 /// How long a resumed stream waits for the view to reach the confirmed length of its cursor.
 const RESUME_TIMEOUT: Duration = Duration::from_secs(5);
 /// How often an idle stream checks its token.
@@ -71,6 +73,19 @@ pub enum EventData {
         #[schema(required)]
         reason: Option<&'static str>,
     },
+    /// A hub has reported the final results of entries that the view has not confirmed yet.
+    Decisions { items: Vec<DecidedEntry> },
+    /// A hub has reported holds or protections that the view lacks. The status lists the holds.
+    Bulletin,
+}
+
+/// An entry and its final result.
+#[derive(Serialize, ToSchema)]
+pub struct DecidedEntry {
+    #[serde(serialize_with = "serialize_as_text")]
+    #[schema(value_type = String)]
+    id: EntryId,
+    decision: Decision,
 }
 
 impl EventData {
@@ -81,6 +96,8 @@ impl EventData {
             Self::Confirmed { .. } => "confirmed",
             Self::Reorder { .. } => "reorder",
             Self::Outcome { .. } => "outcome",
+            Self::Decisions { .. } => "decisions",
+            Self::Bulletin => "bulletin",
         };
         let event = sse::Event::default().id(cursor.to_string()).event(name);
         event
@@ -252,6 +269,18 @@ impl Subscription {
                 outcome: OutcomeName::new(outcome.is_applied()),
                 reason: get_reason_name(outcome),
             },
+            Event::Decided { first, entry_count } => {
+                // An entry that has been confirmed since has its own event.
+                let items = (first.index..first.index + entry_count).filter_map(|index| {
+                    let id = EntryId { index, ..first };
+                    let decision = reader.find_reported_decision(id)?.into();
+                    Some(DecidedEntry { id, decision })
+                });
+                let items = Some(Vec::from_iter(items)).filter(|items| !items.is_empty())?;
+                self.step_bytes += items.len() * DECIDED_ENTRY_BYTES;
+                EventData::Decisions { items }
+            }
+            Event::UrgentRowsReported => EventData::Bulletin,
         };
         Some(data.encode(self.cursor))
     }

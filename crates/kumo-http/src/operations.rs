@@ -11,7 +11,7 @@ use kumo_ledger::reason::{INSUFFICIENT_STOCK, NOT_FOUND};
 use kumo_log::{EntryId, Hash};
 use kumo_node::{
     Idempotency, Node, NodeError, RequestError, SavedEntries, WriteOptions, check_attachment,
-    is_confirmed, is_settled, read_own_receipt, read_own_receipts, read_receipt,
+    is_confirmed, is_decided, is_settled, read_own_receipt, read_own_receipts, read_receipt,
 };
 use kumo_view::{Outcome, Reason, ViewKind, ViewReader};
 use serde::{Deserialize, Serialize};
@@ -45,6 +45,7 @@ const MAX_LIGHT_RECEIPT_COUNT: u64 = 500;
 #[serde(rename_all = "lowercase")]
 pub enum Wait {
     Confirmed,
+    Decided,
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -56,7 +57,7 @@ pub struct WriteQuery {
     /// With `true`, an NDJSON body may have 250,000 lines. Other writes wait while it is evaluated.
     #[serde(default)]
     bulk: bool,
-    /// Also waits for confirmation. After `timeout_ms` the receipt is still a 200, and `tentative`.
+    /// Also waits for confirmation, or with `decided` only for a `decision`. After `timeout_ms` the receipt is still a 200, and `tentative`.
     #[param(inline)]
     wait: Option<Wait>,
 }
@@ -65,7 +66,7 @@ pub struct WriteQuery {
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub struct ReceiptQuery {
-    /// Waits up to `timeout_ms` for the entry to arrive and be confirmed.
+    /// Waits up to `timeout_ms` for the entry to arrive and be confirmed, or with `decided` to have a `decision`.
     #[param(inline)]
     wait: Option<Wait>,
 }
@@ -132,6 +133,30 @@ pub struct Receipt {
     guaranteed: bool,
     /// The entry's position in the order, from 0.
     position: u64,
+    /// The final result, once a hub has reported it. This node's view may not have reached it yet.
+    #[schema(required)]
+    decision: Option<Decision>,
+}
+
+/// The final result of an entry, which its confirmed receipt repeats.
+#[derive(Serialize, ToSchema)]
+pub struct Decision {
+    /// The entry's position in the confirmed order.
+    position: u64,
+    outcome: OutcomeName,
+    /// Why the entry is rejected.
+    #[schema(required)]
+    reason: Option<&'static str>,
+}
+
+impl From<kumo_view::Decision> for Decision {
+    fn from(kumo_view::Decision { position, outcome }: kumo_view::Decision) -> Self {
+        Self {
+            position,
+            outcome: OutcomeName::new(outcome.is_applied()),
+            reason: get_reason_name(outcome),
+        }
+    }
 }
 
 impl From<kumo_view::Receipt> for Receipt {
@@ -145,6 +170,7 @@ impl From<kumo_view::Receipt> for Receipt {
                 .then_some(DUPLICATE_MESSAGE),
             guaranteed: receipt.is_guaranteed,
             position: receipt.position,
+            decision: receipt.decision.map(Decision::from),
         }
     }
 }
@@ -372,12 +398,7 @@ pub async fn post_operations(
     };
     drop(body);
     check_replay(&state.node, saved)?;
-    let reader = wait_for_saved_entry(
-        &state.node,
-        saved.last(),
-        route.wait.map(|_| read.timeout()),
-    )
-    .await?;
+    let reader = wait_for_saved_entries(&state.node, saved, route.wait, read.timeout()).await?;
     respond_with_receipts(reader, saved, is_ndjson).await
 }
 
@@ -477,6 +498,21 @@ pub fn check_replay(node: &Node, saved: SavedEntries) -> ApiResult<()> {
     Ok(())
 }
 
+/// Returns a view with the entries `saved`, after waiting up to `timeout` as `wait` says.
+pub async fn wait_for_saved_entries(
+    node: &Node,
+    saved: SavedEntries,
+    wait: Option<Wait>,
+    timeout: Duration,
+) -> ApiResult<ViewReader> {
+    let (first, last) = (saved.first, saved.last());
+    if let Some(Wait::Decided) = wait {
+        (node.wait_until_decided(first.log, first.index..last.index + 1, timeout)).await;
+    }
+    let confirmation_timeout = matches!(wait, Some(Wait::Confirmed)).then_some(timeout);
+    wait_for_saved_entry(node, last, confirmation_timeout).await
+}
+
 /// Returns a view with this node's durable entry `id`, after waiting up to `confirmation_timeout`.
 ///
 /// Unlike a read, this also uses the view of a node that is catching up, since it accepts writes.
@@ -543,14 +579,29 @@ pub async fn get_receipt(
     let id: EntryId = id.parse().map_err(ApiError::not_found)?;
     let Parameters { read, route, .. } = parameters;
     let mut reader = read.open_view(&state).await?;
-    if route.wait.is_some() && !is_settled(&reader, id) {
-        drop(reader);
-        reader = state
-            .node
-            .wait_for_view(read.view_kind(), read.timeout(), |reader| {
-                is_settled(reader, id)
-            })
-            .await?;
+    match route.wait {
+        _ if is_settled(&reader, id) => {}
+        // The confirmed view has no receipt of an entry that is only decided.
+        Some(Wait::Decided) if read.view_kind() == ViewKind::Latest => {
+            drop(reader);
+            let indexes = id.index..id.index.saturating_add(1);
+            (state
+                .node
+                .wait_until_decided(id.log, indexes, read.timeout()))
+            .await;
+            reader = state.node.read_view(ViewKind::Latest)?;
+        }
+        Some(_) => {
+            drop(reader);
+            reader = state
+                .node
+                .wait_for_view(read.view_kind(), read.timeout(), |reader| {
+                    is_settled(reader, id)
+                })
+                .await?;
+        }
+        None if is_decided(&reader, id) => {}
+        None => state.node.request_decision(id),
     }
     if is_confirmed(&reader, id) {
         // The outcome is part of the confirmed view, which a node refuses while it may differ from the hubs'.

@@ -295,6 +295,21 @@ impl Application for Ledger {
         }
     }
 
+    fn list_urgent_rows(&self, rows: &dyn Rows) -> Result<Vec<kumo_view::UrgentRow>, ViewError> {
+        crate::prepare::urgent::list_urgent_rows(rows)
+    }
+
+    fn find_urgent_refusal(
+        &self,
+        bytes: &[u8],
+        writer: &Writer,
+        urgent_rows: &dyn Rows,
+        rows: &dyn Rows,
+        has_precheck: bool,
+    ) -> Result<Option<kumo_view::Refusal>, ViewError> {
+        crate::prepare::urgent::find_urgent_refusal(bytes, writer, urgent_rows, rows, has_precheck)
+    }
+
     fn requires_precheck(
         &self,
         bytes: &[u8],

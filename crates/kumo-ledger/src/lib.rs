@@ -45,6 +45,7 @@ pub use kumo_ledger_frozen::IMPORT_MARKER_PREFIX;
 pub use kumo_schema::ParseError;
 pub use kumo_schema::limits::*;
 pub use outdated::list_outdated_writers;
+pub use prepare::urgent::{encode_urgent_key, list_reported_holds};
 pub use rules::{Executor, StockEffect};
 pub use shipment_code::ShipmentCodeGenerator;
 pub use trial::{find_privileged_operation, precheck_policy};

@@ -32,6 +32,8 @@ pub enum Domain {
     Revocation = 21,
     /// A member's signature of a checkpoint hash, which shows a removed member that it is one.
     MembershipProof = 22,
+    /// A confirmer's statement of confirmed facts that the receiver's view lacks.
+    Bulletin = 35,
 }
 
 impl Domain {

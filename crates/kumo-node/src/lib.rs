@@ -44,6 +44,7 @@ mod automatic_writes;
 mod bundle;
 mod damaged_inodes;
 mod data_format;
+mod decisions;
 mod directory;
 mod erasure;
 mod error;
@@ -74,6 +75,7 @@ mod waivers;
 pub use {bundle::check_bundle_framing, invitation::check_invitation, recovery::decode_slices};
 
 pub use bundle::{BundleError, encode_bundle};
+pub use decisions::is_decided;
 pub use directory::{DataDirectory, is_valid_token};
 pub use erasure::{Erasure, Inventory};
 pub use error::{NodeError, SetupError};

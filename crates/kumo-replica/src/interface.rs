@@ -255,6 +255,13 @@ pub enum Request {
     ListTentativeDecisions,
     /// Deletes an item of that list. Answered once durable.
     ForgetTentativeDecision(TentativeDecision),
+    /// Asks a confirmer for the decisions of stored entries, which the view's receipts then have. Answered at once.
+    RequestDecisions {
+        /// The entries.
+        range: kumo_sync::replication::LogRange,
+        /// Whether a client waits for them. Otherwise they may be gathered with others.
+        is_awaited: bool,
+    },
     /// Sends an [`RpcRequest`](crate::RpcRequest) to another member. Answered with [`Reply::Answer`].
     Call(crate::OutgoingCall),
     /// Gives the answer, if any, to the previous [`Reply::Query`]. Answered with the next one.

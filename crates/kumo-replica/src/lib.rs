@@ -7,11 +7,12 @@
 //! 2. Call [`Replica::advance`] after a burst of inputs, and at [`Replica::next_deadline`].
 //! 3. Carry out everything that [`Replica::poll_output`] returns.
 //!
-//! `replica` only routes. Below it, each directory imports only later ones: `fleet`, `snapshots`, `membership`,
+//! `replica` only routes. Below it, each directory imports only later ones: `fleet`, `bulletins`, `snapshots`, `membership`,
 //! `confirmation`, `replication`, `local_log`, `rpc` and `context`. All may use the driver's `interface`.
 
 #![deny(clippy::disallowed_methods)]
 
+mod bulletins;
 mod confirmation;
 mod context;
 mod fleet;
@@ -25,6 +26,7 @@ mod snapshots;
 #[cfg(test)]
 mod tests;
 
+pub use bulletins::recipients::RecipientsRequest;
 pub use confirmation::operator_requests::{OperatorRequest, record_chain_choice};
 pub use context::late_copies::count_late_copies;
 pub use context::{
@@ -41,6 +43,7 @@ pub use interface::{
 };
 pub use kumo_clock::Time;
 pub use kumo_sync::{
+    replication::LogRange,
     rpc::{Hop, RpcMessage, SignedRequest, SignedResponse},
     snapshot::ReplayLimits,
 };

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, fs, path::Path};
 use syn::{UseTree, visit::Visit};
 
 /// From bottom to top. `interface` has the driver's inputs and outputs, which every layer produces or consumes.
-const LAYERS: [&str; 11] = [
+const LAYERS: [&str; 12] = [
     "test_support",
     "interface",
     "context",
@@ -15,6 +15,7 @@ const LAYERS: [&str; 11] = [
     "confirmation",
     "membership",
     "snapshots",
+    "bulletins",
     "fleet",
     "replica",
 ];

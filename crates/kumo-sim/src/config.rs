@@ -117,6 +117,10 @@ pub enum Defect {
     UndecidableRetry,
     /// A promotion that takes effect is answered as abandoned.
     FalseAbandonment,
+    /// Hubs report every decided entry as applied.
+    WrongDecision,
+    /// A node that has a bulletin with an urgent row runs no precheck.
+    PrecheckSkippedByBulletin,
     /// Hubs admit every backlog at once.
     UnlimitedAdmission,
     /// The messages between confirmers are lost for 10 s of an overload run's merge, on links that stay open.

@@ -10,6 +10,7 @@ mod config;
 mod custom_application;
 mod divergent_ledger;
 mod faults;
+mod lagging_devices;
 mod overload;
 mod resources;
 mod run;

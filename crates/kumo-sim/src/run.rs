@@ -13,6 +13,7 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::config::choose;
 use crate::faults::{FaultInjector, aging::shorten_lifetimes};
+use crate::lagging_devices::LaggingDevices;
 use crate::upgrade::UpgradePlan;
 use crate::violation::violation;
 use crate::workload::{draw_operation, write_randomly};
@@ -47,6 +48,8 @@ pub struct RunOptions {
     pub has_late_retries: bool,
     /// The faults begin once periods have passed, logs are retired, devices have pruned and hubs have compacted.
     pub is_aged: bool,
+    /// Downloads often stall while hubs recall lots, so that devices depend on bulletins. It needs the ledger.
+    pub has_lagging_devices: bool,
     /// A deliberate bug.
     pub defect: Option<Defect>,
 }
@@ -236,7 +239,11 @@ fn simulate(
     if is_aimed_at_damage {
         injector.aim_at_damage();
     }
+    let mut lagging_devices = LaggingDevices::default();
     for _ in 0..random.random_range(STEP_COUNTS) {
+        if options.has_lagging_devices {
+            lagging_devices.run_step(&mut cluster, option_random)?;
+        }
         upgrade.request_raise(&mut cluster)?;
         upgrade.request_retirement(&mut cluster)?;
         match random.random_range(0..100) {
@@ -263,6 +270,10 @@ fn simulate(
         };
         let limit_us = choose(random, &[100, 3000, 30_000, 300_000, longest_us]);
         cluster.run_for(Duration::from_micros(random.random_range(0..limit_us)))?;
+    }
+    if options.has_lagging_devices {
+        cluster.resume_downloads();
+        lagging_devices.check_writes(&cluster)?;
     }
     // A stream of its own, so that the check leaves the draws of the later phases unchanged.
     check_progress_under_faults(&mut cluster, &mut ChaCha8Rng::seed_from_u64(seed))?;

@@ -505,3 +505,40 @@ fn seeds_with_late_retries_that_once_failed_keep_every_promise() {
     };
     check_seeds_with_options([2_000_560_001_215, 2_000_560_001_432], options, &[]);
 }
+
+fn run_lagging_seed(seed: u64, defect: Option<Defect>) -> Option<kumo_sim::Violation> {
+    let options = RunOptions {
+        has_camps: seed % 2 == 1,
+        has_lagging_devices: true,
+        defect,
+        ..Default::default()
+    };
+    run_seed_with_options(seed, options).err()
+}
+
+#[test]
+fn runs_with_lagging_devices_keep_every_promise() {
+    let first_seeds = [0, FIRST_FORK_SEED, FIRST_DAMAGE_SEED];
+    for seed in first_seeds.into_iter().flat_map(|first| first..first + 15) {
+        assert_eq!(run_lagging_seed(seed, None), None, "seed {seed}");
+    }
+}
+
+#[test]
+fn defects_of_bulletins_are_caught() {
+    for (defect, expected_message) in [
+        (Defect::WrongDecision, "has the decision"),
+        (Defect::PrecheckSkippedByBulletin, "has passed a precheck"),
+        (
+            Defect::PrecheckSkippedByBulletin,
+            "has issued a lot whose recall",
+        ),
+    ] {
+        let mut violations =
+            (0..MAX_DEFECT_SEEDS).filter_map(|seed| run_lagging_seed(seed, Some(defect)));
+        assert!(
+            violations.any(|violation| violation.message.contains(expected_message)),
+            "{defect:?} never causes {expected_message:?}"
+        );
+    }
+}

@@ -3,6 +3,7 @@
 #![deny(clippy::disallowed_methods)]
 
 pub mod bulk_inbox;
+pub mod bulletin;
 pub mod fetch;
 pub mod fleet;
 pub mod replication;

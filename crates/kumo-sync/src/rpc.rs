@@ -39,6 +39,7 @@ impl Method {
     pub const IMPORT_NOTICE: Self = Self(29);
     pub const CHECKPOINT_COMPARISON: Self = Self(37);
     pub const CLOCK_STEP: Self = Self(53);
+    pub const RECIPIENTS: Self = Self(65);
 }
 
 /// Who is to answer a request.

@@ -221,6 +221,25 @@ pub trait Application: Send + Sync + 'static {
         Ok(Vec::new())
     }
 
+    /// Returns what every node must know as soon as the confirmed `rows` have it, such as a recall. Bulletins bring each new
+    /// or changed one to the nodes whose views lag. A confirmer asks several times a second, so there should be few.
+    fn list_urgent_rows(&self, _rows: &dyn Rows) -> Result<Vec<crate::UrgentRow>, ViewError> {
+        Ok(Vec::new())
+    }
+
+    /// Returns why `writer` must not save the prepared `operation`, given the `urgent_rows` that its latest `rows` may
+    /// lack. It is asked only after the view has accepted the write, so it can only refuse more.
+    fn find_urgent_refusal(
+        &self,
+        _operation: &[u8],
+        _writer: &Writer,
+        _urgent_rows: &dyn Rows,
+        _rows: &dyn Rows,
+        _has_precheck: bool,
+    ) -> Result<Option<crate::Refusal>, ViewError> {
+        Ok(None)
+    }
+
     /// The first bytes of the keys for which [`is_expired`](Self::is_expired) may be true.
     fn list_expiring_prefixes(&self, _rules_version: u32) -> &'static [u8] {
         &[]

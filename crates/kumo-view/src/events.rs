@@ -39,6 +39,15 @@ pub enum Event {
         /// Its outcome now.
         outcome: Outcome,
     },
+    /// A bulletin has decided consecutive entries of one log. Their receipts have the results.
+    Decided {
+        /// The first entry.
+        first: EntryId,
+        /// The number of entries.
+        entry_count: u64,
+    },
+    /// A bulletin has brought new [urgent rows](crate::ViewReader::urgent_rows).
+    UrgentRowsReported,
 }
 
 /// Consecutive events. Sequence numbers start at 0 in each process.

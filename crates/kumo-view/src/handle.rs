@@ -123,6 +123,8 @@ pub(crate) struct Shared {
     pub detached_slices: RwLock<Vec<kumo_log::Slice>>,
     pub displaced_ranges: RwLock<Vec<DisplacedRange>>,
     pub reported_outcomes: RwLock<crate::ReportedOutcomes>,
+    /// See [`ViewHandle::set_bulletins`].
+    pub bulletins: RwLock<Arc<crate::Bulletins>>,
     /// Whether the last [`ViewHandle::set_revocation`] had a revocation, which the worker may not have applied yet.
     pub has_revocation: AtomicBool,
 }
@@ -136,6 +138,7 @@ impl Shared {
             detached_slices: RwLock::default(),
             displaced_ranges: RwLock::default(),
             reported_outcomes: RwLock::default(),
+            bulletins: RwLock::default(),
             has_revocation: AtomicBool::new(false),
             are_guarantees_suspended: AtomicBool::new(false),
             loss_checkpoint_count: AtomicU64::new(0),
@@ -298,6 +301,17 @@ impl ViewHandle {
         self.shared.notify_listener();
     }
 
+    /// Replaces the bulletins of later readers and writes, and emits `events`. What they omit must be in the durable view.
+    pub fn set_bulletins(&self, bulletins: crate::Bulletins, events: Vec<Event>) {
+        *self.shared.bulletins.write() = Arc::new(bulletins);
+        if !events.is_empty() {
+            let mut visibility = self.shared.visibility.write();
+            (events.into_iter()).for_each(|event| visibility.push_event(event));
+            drop(visibility);
+            self.shared.notify_listener();
+        }
+    }
+
     /// Replaces the entries that [`ViewReader::find_detached_operation`] searches.
     pub fn set_detached_slices(&self, slices: Vec<kumo_log::Slice>) {
         *self.shared.detached_slices.write() = slices;
@@ -379,11 +393,10 @@ impl ViewHandle {
 
     /// The newest durable view, or `None` until the worker has reached its first target.
     pub fn read(&self, kind: ViewKind) -> Option<ViewReader> {
-        Some(ViewReader::new(
-            self.shared.clone(),
-            self.shared.get_visible()?,
-            kind,
-        ))
+        // A bulletin ends after the view that has reached it is visible, so it is read first.
+        let bulletins = self.shared.bulletins.read().clone();
+        let visible = self.shared.get_visible()?;
+        Some(ViewReader::new(self.shared.clone(), visible, kind).with_bulletins(bulletins))
     }
 
     /// The view that the next write is evaluated on. It may not be durable yet, so no client may see it.

@@ -12,6 +12,7 @@
 #![deny(clippy::disallowed_methods)]
 
 mod application;
+mod bulletins;
 mod config;
 mod confirmed;
 mod conflict;
@@ -50,6 +51,7 @@ pub use application::{
     Application, Context, FIRST_RESERVED_KEY_BYTE, KeyList, MAX_VALUE_BYTES, MAX_WRITTEN_BYTES,
     Raise, RequestPart, RowReader, RowVisitor, RowWriter, Rows, Slot, Transaction, Writer,
 };
+pub use bulletins::{Bulletins, Decision, UrgentRow, UrgentRows};
 pub use config::{RebaseStrategy, ViewConfig, ViewStores};
 pub use confirmed::ConfirmedPoint;
 pub use conflict::Conflict;

@@ -9,8 +9,8 @@ use kumo_chain::{ChainState, Role};
 use kumo_log::{Entries, Entry, EntryId, Hash, LogId, Payload, PublicKey};
 
 use crate::{
-    Application, Context, Digest, OrderedOperation, Outcome, OutcomeCode, RowVisitor, Rows,
-    ViewError, Writer,
+    Application, Bulletins, Context, Decision, Digest, OrderedOperation, Outcome, OutcomeCode,
+    RowVisitor, Rows, UrgentRows, ViewError, Writer,
     displacement::{Displacement, find_displacement},
     execution::OrderedBatch,
     handle::Shared,
@@ -45,6 +45,8 @@ pub struct Receipt {
     pub outcome: Outcome,
     /// Whether it draws on a confirmed reservation, so that no merge can reject it.
     pub is_guaranteed: bool,
+    /// Its final result, once it is confirmed here, or a hub has reported that ahead of the view.
+    pub decision: Option<Decision>,
 }
 
 /// One entry of the order.
@@ -82,6 +84,7 @@ pub struct ViewReader {
     published: Arc<Published>,
     kind: ViewKind,
     rows: RowStack,
+    bulletins: Arc<Bulletins>,
 }
 
 impl ViewReader {
@@ -114,11 +117,45 @@ impl ViewReader {
             ViewKind::Latest => published.build_latest_stack(),
             ViewKind::Confirmed => published.base.confirmed_rows.clone(),
         };
+        let bulletins = shared.bulletins.read().clone();
         Self {
             shared,
             published,
             kind,
             rows,
+            bulletins,
+        }
+    }
+
+    pub(crate) fn with_bulletins(self, bulletins: Arc<Bulletins>) -> Self {
+        Self { bulletins, ..self }
+    }
+
+    /// The [urgent rows](Application::list_urgent_rows) of the bulletins that this view has not reached.
+    pub fn urgent_rows(&self) -> UrgentRows<'_> {
+        UrgentRows {
+            bulletins: &self.bulletins,
+            checkpoint_count: self.chain().checkpoint_count(),
+        }
+    }
+
+    /// The greatest confirmed length that this view or a bulletin has.
+    pub fn get_reported_length(&self) -> u64 {
+        self.confirmed_length().max(self.bulletins.confirmed_length)
+    }
+
+    /// The final result of the entry `id` that a bulletin has reported.
+    pub fn find_reported_decision(&self, id: EntryId) -> Option<Decision> {
+        self.bulletins
+            .decisions
+            .get(&id)
+            .map(|item| self.decode_decision(*item))
+    }
+
+    fn decode_decision(&self, item: ConfirmedOutcome) -> Decision {
+        Decision {
+            position: item.position,
+            outcome: item.outcome.decode(self.application()),
         }
     }
 
@@ -322,6 +359,7 @@ impl ViewReader {
                 is_confirmed: true,
                 outcome: item.outcome.decode(self.application()),
                 is_guaranteed: item.outcome == OutcomeCode::APPLIED_FROM_ESCROW,
+                decision: Some(self.decode_decision(item)),
             })
     }
 
@@ -369,6 +407,10 @@ impl ViewReader {
                 outcome: item.outcome.decode(self.application()),
                 is_guaranteed: is_escrowed
                     && (is_confirmed || self.check_guarantee(id, item.position)?),
+                decision: match is_confirmed {
+                    true => Some(self.decode_decision(item)),
+                    false => self.find_reported_decision(id),
+                },
             })
         });
         self.report_damage(receipts.collect())

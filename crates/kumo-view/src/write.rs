@@ -314,6 +314,21 @@ impl<'a> WriteGuard<'a> {
         self.shared.report_damage(&self.published, result)
     }
 
+    /// See [`Application::find_urgent_refusal`](crate::Application::find_urgent_refusal).
+    pub fn find_urgent_refusal(&self, operation: &[u8]) -> Result<Option<Refusal>, ViewError> {
+        let (rows, urgent_rows) = (&self.readers[0], self.readers[0].urgent_rows());
+        if urgent_rows.is_empty() {
+            return Ok(None);
+        }
+        (self.application()).find_urgent_refusal(
+            operation,
+            &self.writer,
+            &urgent_rows,
+            rows,
+            self.has_precheck,
+        )
+    }
+
     /// See [`Application::requires_precheck`](crate::Application::requires_precheck).
     pub fn requires_precheck(&self, operation: &[u8], outcome: Outcome) -> Result<bool, ViewError> {
         (self.application()).requires_precheck(

@@ -54,7 +54,10 @@ pub(crate) fn find_earlier_refusal(bytes: &[u8], restrictions: &[Restriction]) -
 }
 
 /// Returns the items that the entry `bytes` takes or reserves without `override_escrow`, or releases in `rows`.
-fn list_claimed_items(bytes: &[u8], rows: Option<&dyn Rows>) -> Result<Vec<Vec<u8>>, ViewError> {
+pub(super) fn list_claimed_items(
+    bytes: &[u8],
+    rows: Option<&dyn Rows>,
+) -> Result<Vec<Vec<u8>>, ViewError> {
     let mut items = Vec::new();
     let mut add_item = |item: &[u8]| items.push(item.to_vec());
     for operation in decode_operations(bytes).unwrap_or_default() {

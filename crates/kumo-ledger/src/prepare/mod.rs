@@ -9,6 +9,7 @@ mod escrow;
 mod outflow;
 mod policy;
 mod shipment;
+pub(crate) mod urgent;
 
 use std::collections::BTreeSet;
 

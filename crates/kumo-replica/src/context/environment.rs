@@ -196,6 +196,7 @@ impl Environment {
 pub(crate) struct Counters {
     pub acknowledgment_count: u64,
     pub anchor_count: u64,
+    pub bulletin_bytes: u64,
     pub closed_link_count: u64,
     pub received_entry_count: u64,
     pub sync_count: u64,

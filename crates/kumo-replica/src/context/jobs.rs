@@ -43,6 +43,7 @@ pub struct JobResult(pub(crate) Box<JobOutput>);
 pub(crate) enum JobOutput {
     /// The job only dropped a value.
     Dropped,
+    Bulletins(ComponentOutput),
     Spill(SpillResult),
     HistoryCompaction(CompactionResult),
     /// The old checkpoints that the peer of this link has requested.

@@ -12,6 +12,12 @@ pub(crate) enum RecordKind {
     AdminApproval = b'A',
     /// A checkpoint that is accepted but not certified, and its pack, by the checkpoint's hash.
     Body = b'b',
+    /// A bulletin that the view has not reached, by its signature.
+    Bulletin = b'1',
+    /// On a confirmer, an urgent row or a removal, and the checkpoint count at which it first saw that, by their hash.
+    UrgentRestriction = b'2',
+    /// On a confirmer, the checkpoint count up to which a member has reported all of those, by its key.
+    CoveredCount = b'3',
     /// A certificate that contradicts the chain.
     Conflict = b'c',
     /// Present from an operator's choice of this chain until the disk loses data.

@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use kumo_clock::{ClockState, Time};
 use kumo_log::{Entries, EntriesBuilder, EntryFields, Head, MAX_ENTRY_BYTES, MAX_HEADS, Payload};
-use kumo_view::{Evaluation, Reason, ViewError, WriteGuard};
+use kumo_view::{Evaluation, Reason, Refusal, ViewError, WriteGuard};
 
 use super::{
     idempotency::{RequestEncoder, list_member_logs},
@@ -64,6 +64,17 @@ pub(super) fn build_entries(
                 && guard.requires_precheck(bytes, evaluation.outcome)?)
         {
             check_evaluation(guard, &evaluation, bytes, index)?;
+        }
+        // A retry must find its first attempt, which may precede the bulletin.
+        if evaluation.outcome.is_applied()
+            && let Some(Refusal { reason, message }) = guard.find_urgent_refusal(bytes)?
+        {
+            let message = Some(message);
+            return Err(RequestError::Rejected {
+                index,
+                reason,
+                message,
+            });
         }
         (guard.check_row_limit(bytes, evaluation.outcome)).map_err(convert_error)?;
         let with_evidence = time.clock.and_then(|clock| attach_evidence(bytes, clock));

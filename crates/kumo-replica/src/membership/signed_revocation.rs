@@ -195,7 +195,7 @@ pub fn find_confirmed_hash(
 }
 
 /// The chain hash of this node's unconfirmed branch at `head`.
-pub(super) fn find_stored_hash(storage: &ChainStorage, Head { log, length }: Head) -> Option<Hash> {
+pub(crate) fn find_stored_hash(storage: &ChainStorage, Head { log, length }: Head) -> Option<Hash> {
     let index = length.checked_sub(1)?;
     storage
         .graph()

@@ -114,6 +114,9 @@ impl Replica {
                 .answer_request(call.decode(env)?, context),
             Method::TRUST_DISK => answer_trust_request(call.decode(env)?, context),
             Method::QUORUM_ROUTE => self.quorum_route.answer_request(call.decode(env)?, context),
+            Method::RECIPIENTS => {
+                (self.bulletins.publisher).answer_recipients_request(call.decode(env)?, context)
+            }
             Method::OLD_MEMBERS => self
                 .fleet
                 .answer_old_members_request(call.decode(env)?, context),

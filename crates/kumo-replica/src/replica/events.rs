@@ -126,6 +126,7 @@ impl Replica {
             Waiter::Readable => context.env.push_output(Output::Readable(true)),
             Waiter::OwnEntries(head) => {
                 self.writer.record_durable(head);
+                self.bulletins.record_own_entries(head);
                 self.confirmation.handle_new_entries();
                 self.replicator
                     .offer_own_entries(context.env.now(), &context.peers, head.log);
@@ -147,6 +148,9 @@ impl Replica {
         }
         match output {
             JobOutput::Dropped => {}
+            JobOutput::Bulletins(output) => {
+                (self.bulletins.publisher).finish_round(context, output.into_inner())
+            }
             JobOutput::BranchComparison(result) => {
                 (self.forks).finish_comparison(context, &self.view, result)
             }

@@ -181,6 +181,9 @@ impl Replica {
                 self.replicator
                     .handle_uncertified_end(&context.storage, link, body.decode()?)
             }
+            Topic::BULLETIN if is_participant => {
+                self.bulletins.handle_message(context, link, body.decode()?)
+            }
             Topic::HISTORY_GAP if is_participant => {
                 self.history_repair
                     .handle_gap_message(context, link, body.decode()?)

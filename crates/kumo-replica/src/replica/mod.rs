@@ -21,6 +21,7 @@ use kumo_view::ViewHandle;
 
 use crate::{
     Input, MessageJob, OpenError, Output, ReplicaConfig, RequestId, SnapshotConfig, Status, Time,
+    bulletins::BulletinExchange,
     confirmation::{
         ConfirmationDriver, anchors::Anchoring, import_notices::ImportNotices,
         quorum_requests::QuorumReports, quorum_route::QuorumRoute,
@@ -68,6 +69,7 @@ pub struct Replica {
 
     anchoring: Anchoring,
     application_queries: ApplicationQueries,
+    bulletins: BulletinExchange,
     confirmation: ConfirmationDriver,
     divergence: DivergenceMonitor,
     retired_logs: RetiredLogs,
@@ -121,6 +123,7 @@ impl Replica {
                 marker.votes().is_some(),
             ),
             anchoring: Anchoring::new(time.monotonic),
+            bulletins: BulletinExchange::new(view.clone()),
             confirmation: ConfirmationDriver::new(
                 marker,
                 disk.has_lost_data,
@@ -443,6 +446,7 @@ impl Replica {
     fn remove_link(&mut self, link: LinkId) {
         self.context.peers.remove(link);
         self.replicator.remove_link(link);
+        self.bulletins.remove_link(link);
         self.divergence.remove_link(link);
         self.import_notices.remove_link(link);
         self.rpc.remove_link(&mut self.context, link);

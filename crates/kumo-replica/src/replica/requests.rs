@@ -64,6 +64,12 @@ impl Replica {
                 self.snapshots.migration.acknowledge_loss(context)?;
                 return Ok(Some(Reply::Done));
             }
+            Request::RequestDecisions { range, is_awaited } => {
+                if has_chain {
+                    self.bulletins.request_decisions(context, range, is_awaited);
+                }
+                Reply::Done
+            }
             Request::Call(_) if !context.storage.has_chain() => Reply::Answer(None),
             Request::Call(call) => {
                 self.route_rpc_command(RpcCommand::SendRequest(call), Some(id));

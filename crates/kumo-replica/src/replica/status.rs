@@ -298,6 +298,7 @@ impl StatusSources<'_> {
             counters: vec![
                 ("acknowledgments_sent", counters.acknowledgment_count),
                 ("anchors_written", counters.anchor_count),
+                ("bulletin_bytes_sent", counters.bulletin_bytes),
                 ("entries_received", counters.received_entry_count),
                 ("entries_written", counters.written_entry_count),
                 ("links_closed", counters.closed_link_count),

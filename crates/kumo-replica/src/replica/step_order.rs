@@ -35,6 +35,7 @@ pub(crate) enum Step {
     SupplySnapshots,
     RepairOutcomes,
     SupplyCheckpoints,
+    ExchangeBulletins,
     RepairHistory,
     RecoverRetiredLogs,
     ReportLag,
@@ -90,6 +91,8 @@ pub(crate) const STEP_ORDER: &[Step] = &[
     Step::RepairOutcomes,
     // A subscriber that was just offered a snapshot gets no checkpoints.
     Step::SupplyCheckpoints,
+    // A subscriber that was just sent its checkpoints needs no bulletin.
+    Step::ExchangeBulletins,
     Step::RepairHistory,
     Step::RecoverRetiredLogs,
     Step::ReportLag,

@@ -50,6 +50,7 @@ impl Replica {
             | Step::ReportRecovery
             | Step::ChangeMembership
             | Step::ExchangeImportNotices
+            | Step::ExchangeBulletins
             | Step::RecoverFromLoss
                 if self.is_observer => {}
 
@@ -228,6 +229,12 @@ impl Replica {
             Step::SupplyCheckpoints => self
                 .replicator
                 .supply_checkpoints(self.confirmation.get_role(&context.env), context),
+            Step::ExchangeBulletins => self.bulletins.advance(
+                context,
+                self.readiness.is_readable(),
+                &mut self.member_updates,
+                self.replicator.subscriptions(),
+            ),
             Step::RecoverRetiredLogs => self.retired_logs.advance(
                 context,
                 (self.replicator.exchange(), &self.history_repair),

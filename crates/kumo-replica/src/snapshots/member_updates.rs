@@ -85,6 +85,8 @@ pub(crate) struct MemberUpdates {
     snapshot_members: BTreeSet<PublicKey>,
     /// The removals that an earlier process knew, and that follow the chain and `received`.
     stored_removals: BTreeSet<PublicKey>,
+    /// The removals in bulletins that the view has not reached, each with the checkpoint count of its bulletin.
+    reported_removals: BTreeMap<PublicKey, u64>,
     /// Whether this node is the only confirmer of its chain, and is not current or not readable.
     is_recovering_alone: bool,
     needs_history: bool,
@@ -166,7 +168,29 @@ impl MemberUpdates {
 
     /// Whether a removal of `key` follows both the chain and the received updates.
     fn has_later_removal(&self, key: &PublicKey) -> bool {
-        self.stored_removals.contains(key) || self.is_removed_by_snapshot(key)
+        self.stored_removals.contains(key)
+            || self.is_removed_by_snapshot(key)
+            || self.is_removal_reported(key)
+    }
+
+    /// Whether a bulletin removes `key`, and no later update readmits it.
+    pub fn is_removal_reported(&self, key: &PublicKey) -> bool {
+        self.reported_removals.get(key).is_some_and(|count| {
+            !self.received.as_ref().is_some_and(|(update, _)| {
+                update.checkpoint_count > *count && !update.removed.contains(key)
+            })
+        })
+    }
+
+    /// Replaces the removals of the bulletins. That of this node is left to its revocation.
+    pub fn set_reported_removals(
+        &mut self,
+        env: &mut Environment,
+        mut removals: BTreeMap<PublicKey, u64>,
+    ) {
+        removals.remove(&env.key());
+        self.reported_removals = removals;
+        env.emit_event(Event::MembersChanged);
     }
 
     fn store_removals(&mut self, Context { storage, env, .. }: &mut Context) {

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use kumo_chain::ChainState;
 use kumo_log::{Entry, Hash, PublicKey, batch::Batch};
+use kumo_sync::bulletin::BulletinMessage;
 use kumo_sync::replication::{Message, Topic};
 use kumo_sync::snapshot::SnapshotMessage;
 use kumo_sync::topology::Lane;
@@ -91,6 +92,16 @@ impl AccessChecker {
             Message::Topic {
                 topic: Topic::RPC, ..
             } => ("a request or a response", 0),
+            Message::Topic {
+                topic: Topic::BULLETIN,
+                body,
+                ..
+            } => match kumo_log::codec::decode("bulletin", &body).ok()? {
+                BulletinMessage::Bulletin(signed) => {
+                    ("a bulletin", signed.content.checkpoint_count)
+                }
+                _ => return None,
+            },
             Message::Pack(_) => ("a pack", 0),
             Message::Genesis(_) => ("the genesis record", 0),
             _ => return None,

@@ -2,6 +2,7 @@
 
 mod access;
 mod branches;
+mod bulletins;
 mod logs;
 mod model;
 mod staged;
@@ -53,6 +54,8 @@ pub(crate) struct Checker {
     models: Vec<Model>,
     /// The confirmed order.
     confirmed: Vec<(EntryId, Outcome)>,
+    /// The hash of each of those entries.
+    confirmed_hashes: Vec<Hash>,
     /// The confirmed membership entries of each writer.
     confirmed_changes: BTreeMap<PublicKey, Vec<EntryId>>,
     /// The heads hash of each checkpoint count and order hash seen.
@@ -71,6 +74,7 @@ impl Checker {
             access: AccessChecker::default(),
             models: vec![Model::new(genesis_state, application)],
             confirmed: Vec::new(),
+            confirmed_hashes: Vec::new(),
             confirmed_changes: BTreeMap::new(),
             heads_hashes: BTreeMap::new(),
             digests: BTreeMap::new(),
@@ -211,6 +215,8 @@ impl Checker {
             );
             outcomes.push(self.describe_outcome(&model, entry, expected.1));
             check_item(item.position, actual, expected)?;
+            self.check_decision(latest, item)?;
+            self.check_precheck(item)?;
             if let Some(reported) = latest.find_reported_outcome(item.id) {
                 let outcome = reported.outcome.decode(latest.application());
                 check_item(
@@ -223,6 +229,7 @@ impl Checker {
         }
         (self.ledger).check_outcomes(latest.confirmed_length(), &outcomes)?;
         check_rows(latest, &model)?;
+        self.check_urgent_rows(latest)?;
         self.check_heads_hash(latest, latest.compute_heads_hash()?)?;
         Ok(lengths)
     }
@@ -452,6 +459,7 @@ impl Checker {
                 outcome => outcome,
             };
             self.confirmed.push((entry.id, outcome));
+            (self.confirmed_hashes).push(bulletins::hash_entry(&entry.bytes));
             if matches!(entry.parse().payload, Payload::Membership(_)) {
                 self.confirmed_changes
                     .entry(entry.writer)

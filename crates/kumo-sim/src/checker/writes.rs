@@ -263,6 +263,12 @@ impl WriteLedger {
         Ok(positions)
     }
 
+    /// Whether the write of the operation `bytes` has asked for a precheck.
+    pub fn has_precheck(&self, bytes: &[u8]) -> bool {
+        let record = parse_tag(bytes).and_then(|(write, _)| self.writes.get(write.0));
+        record.is_some_and(|record| matches!(record.request, Request::Write { precheck: true, .. }))
+    }
+
     /// Records the result of [`Self::check_outcomes`] for a checkpoint.
     pub fn record_applications(&mut self, positions: BTreeMap<Tag, u64>) {
         for (tag, position) in positions {

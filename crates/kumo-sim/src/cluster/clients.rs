@@ -529,7 +529,8 @@ impl Cluster {
     fn send_request(&mut self, write: WriteId) -> Result<(), Violation> {
         let follows_lost_entries = self.follows_lost_entries(self.checker.ledger.get(write).node);
         let record = &mut self.checker.ledger.writes[write.0];
-        let (node, request) = (record.node, record.request.clone());
+        let (node, mut request) = (record.node, record.request.clone());
+        let defect = self.config.defect;
         let previous_state = std::mem::replace(&mut record.state, WriteState::Pending);
         record.is_first_attempt = previous_state == WriteState::Pending;
         if previous_state == WriteState::Unknown {
@@ -579,6 +580,12 @@ impl Cluster {
                     .contains(Role::Writer)
             })
         });
+        let has_urgent_rows = view
+            .as_ref()
+            .is_some_and(|view| !view.urgent_rows().is_empty());
+        if let Request::Write { precheck, .. } = &mut request {
+            *precheck &= !(has_urgent_rows && defect == Some(Defect::PrecheckSkippedByBulletin));
+        }
         let pending = PendingRequest {
             write,
             previous_state,

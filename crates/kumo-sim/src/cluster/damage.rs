@@ -209,6 +209,7 @@ impl Cluster {
             .iter_saved(node)
             .filter(|(id, _)| ledger.get(*id).can_retry);
         state.shown.lengths.clear();
+        state.shown.recalled_lots.clear();
         state.shown.revoked_view_count = None;
         state
             .shown

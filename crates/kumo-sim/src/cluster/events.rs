@@ -335,6 +335,16 @@ impl Cluster {
             .checker
             .check_view(node, &confirmed, &latest, &allowance);
         let lengths = self.excuse_read_failure(node, result)?;
+        let is_decided = |(log, range): (_, std::ops::Range<u64>)| {
+            let id = kumo_log::EntryId {
+                log,
+                index: range.start,
+            };
+            latest.find_reported_decision(id).is_some()
+        };
+        if latest.tail().iter_held_ranges().any(is_decided) {
+            self.statistics.count_event("view with a reported decision");
+        }
         let stored_count = (self.nodes[node].get_chain()).map(|chain| chain.checkpoint_count());
         let shown = &mut self.nodes[node].shown;
         if is_readable {

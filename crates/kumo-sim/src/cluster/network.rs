@@ -7,6 +7,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kumo_replica::Input;
+use kumo_sync::bulletin::{BulletinMessage, SignedBulletin};
+use kumo_sync::replication::TopicMessage;
 use kumo_sync::replication::{Envelope, Message};
 use kumo_sync::topology::{Lane, LinkId, LinkKind, Responsiveness, Status};
 use rand::RngExt;
@@ -28,6 +30,8 @@ pub(crate) struct Network {
     pub blocked_pairs: BTreeSet<(NodeId, NodeId)>,
     /// The senders whose bulk messages stay queued.
     stalled_senders: BTreeSet<NodeId>,
+    /// The nodes that get no bulk message from a hub.
+    stalled_receivers: BTreeSet<NodeId>,
     lane_bytes_per_second: Option<u32>,
     /// The bytes per second that a sender's bulk lanes share, and when its last message has been transmitted.
     shared_uplinks: BTreeMap<NodeId, (u32, Duration)>,
@@ -86,6 +90,18 @@ impl Cluster {
         self.network.stalled_senders.insert(sender);
     }
 
+    /// Delivers no bulk message from a hub to `receivers`, until [`Self::resume_downloads`] or the network heals.
+    pub fn stall_downloads(&mut self, receivers: &[NodeId]) {
+        tracing::info!(now = ?self.now, "stall the downloads of {receivers:?}");
+        self.network.stalled_receivers.extend(receivers);
+    }
+
+    /// Ends the stalls of [`Self::stall_downloads`].
+    pub fn resume_downloads(&mut self) {
+        self.network.stalled_receivers.clear();
+        self.deliver_queued_messages();
+    }
+
     /// Limits the rate of each lane of every link, or with `None` removes the limit.
     pub fn set_lane_rate(&mut self, bytes_per_second: Option<u32>) {
         self.network.lane_bytes_per_second = bytes_per_second;
@@ -133,6 +149,10 @@ impl Cluster {
         tracing::info!(now = ?self.now, "heal");
         self.network.blocked_pairs.clear();
         self.network.stalled_senders.clear();
+        self.resume_downloads();
+    }
+
+    fn deliver_queued_messages(&mut self) {
         for link in self.network.links.keys().copied().collect::<Vec<_>>() {
             for (end, lane) in [0, 1]
                 .into_iter()
@@ -197,6 +217,23 @@ impl Cluster {
         }
     }
 
+    /// Returns the message `bytes`. If it is a bulletin of `sender`, that then reports each entry as applied.
+    fn falsify_decisions(&self, sender: NodeId, bytes: Bytes) -> Bytes {
+        if let Ok(Message::Topic { topic, body, .. }) = Message::decode(&bytes)
+            && topic == BulletinMessage::TOPIC
+            && let Ok(BulletinMessage::Bulletin(mut signed)) =
+                kumo_log::codec::decode("bulletin", &body)
+            && signed.signer == self.nodes[sender].key
+        {
+            let runs = (signed.content.decisions.iter_mut()).flat_map(|range| &mut range.runs);
+            runs.for_each(|run| run.outcome = 0);
+            let (keypair, database) = (self.get_keypair(sender), self.chain().database());
+            *signed = SignedBulletin::sign(keypair, database, signed.content, signed.proofs);
+            return BulletinMessage::Bulletin(signed).to_message().encode();
+        }
+        bytes
+    }
+
     pub(super) fn send_message(&mut self, sender: NodeId, link: LinkId, lane: Lane, bytes: Bytes) {
         let Some(nodes) = self.network.links.get(&link).map(|link| link.nodes) else {
             return;
@@ -208,6 +245,10 @@ impl Cluster {
             nodes[end],
             describe_message(&bytes)
         );
+        let bytes = match self.config.defect {
+            Some(Defect::WrongDecision) => self.falsify_decisions(sender, bytes),
+            _ => bytes,
+        };
         let last_device = self.config.hub_count + self.config.device_count - 1;
         if self.config.defect == Some(Defect::StalledBulkLane)
             && (lane, nodes[end]) == (Lane::Bulk, last_device)
@@ -340,7 +381,12 @@ impl Cluster {
         let bytes = match packet {
             Packet::Queued {
                 lane: Lane::Bulk, ..
-            } if self.network.stalled_senders.contains(&sender) => return None,
+            } if self.network.stalled_senders.contains(&sender)
+                || (sender < self.config.hub_count
+                    && self.network.stalled_receivers.contains(&receiver)) =>
+            {
+                return None;
+            }
             Packet::Queued { lane, .. } => {
                 let queue = &mut self.network.links.get_mut(&link)?.queues[end][*lane as usize];
                 queue.pop_front_if(|(time, _)| *time <= self.now)?.1

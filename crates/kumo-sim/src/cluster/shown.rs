@@ -16,6 +16,8 @@ pub(crate) struct ShownState {
     pub lengths: Lengths,
     /// The checkpoint count of the last view that applied the node's revocation.
     pub revoked_view_count: Option<u64>,
+    /// The lots whose holds its confirmed view or its bulletins have had.
+    pub recalled_lots: std::collections::BTreeSet<String>,
     /// Whether the disk was wiped, restored or damaged since a process last became readable.
     pub may_be_lost: bool,
     /// Whether the boot marker was cleared or replaced since then.

@@ -301,6 +301,9 @@ impl Run {
                         .and_modify(|known| *known = outcome);
                 }
                 Event::Appended { .. } | Event::Confirmed { .. } => {}
+                Event::Decided { .. } | Event::UrgentRowsReported => {
+                    unreachable!("no bulletin is set")
+                }
             }
         }
         let order: Vec<_> = items.iter().map(|item| item.id).collect();
