@@ -1,5 +1,6 @@
 //! The checks behind the fuzz targets. Each panics if the input exposes a bug.
 
+mod bulletins;
 mod checkpoints;
 mod compression;
 mod disk;
@@ -12,6 +13,7 @@ mod recovery;
 pub mod seeds;
 mod transport;
 
+pub use bulletins::check_bulletins;
 pub use checkpoints::check_merged_checkpoints;
 pub use compression::{check_entry_stream, check_row_stream};
 pub use disk::{check_storage, check_storage_frames, check_view_store};
@@ -33,7 +35,7 @@ use kumo_log::codec::{read_varint, write_varint};
 pub type Check = fn(&[u8]);
 
 /// Each target's name and check.
-pub const TARGETS: [(&str, Check); 27] = [
+pub const TARGETS: [(&str, Check); 28] = [
     ("aged_replica", check_aged_replica),
     ("merged_checkpoints", check_merged_checkpoints),
     ("requests", check_requests),
@@ -46,6 +48,7 @@ pub const TARGETS: [(&str, Check); 27] = [
     ("page", check_page),
     ("segment", check_segment),
     ("batch", check_batch),
+    ("bulletins", check_bulletins),
     ("bundle", check_bundle),
     ("entry", check_entry),
     ("ledger_json", check_ledger_json),

@@ -129,6 +129,7 @@ pub fn generate_seeds() -> BTreeMap<&'static str, Vec<Vec<u8>>> {
         ),
         ("page", vec![b"\x00\x02\x01abv\x01\x01\x00c".to_vec()]),
         ("segment", vec![segment]),
+        ("bulletins", crate::bulletins::generate_bulletin_steps()),
         ("csv", generate_tables()),
         ("entry_stream", generate_entry_streams(&runs[1])),
         ("row_assembly", generate_row_actions()),

@@ -111,8 +111,20 @@ pub struct Receipt {
     pub guaranteed: bool,
     /// The position in the order.
     pub position: Option<u64>,
+    /// The final result, once a hub has reported it.
+    #[serde(default)]
+    pub decision: Option<Decision>,
     /// The confirmed length of the node's view.
     pub confirmed_length: u64,
+}
+
+/// The final result of an operation.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize, Serialize)]
+pub struct Decision {
+    /// The position in the confirmed order.
+    pub position: u64,
+    /// Why the operation is rejected.
+    pub reason: Option<String>,
 }
 
 impl Receipt {
@@ -176,6 +188,8 @@ pub struct Status {
     /// The entries that wait for their dependencies.
     #[serde(default)]
     pub staged_entry_count: u64,
+    /// The confirmed entries that the view is known to lack. Release 0.4.0, which has no bulletins, does not report it.
+    pub lag_entry_count: Option<u64>,
     /// The number of heads of the latest view.
     pub head_count: u64,
     /// The links that are up.
@@ -438,6 +452,12 @@ impl NodeClient {
             Receipt::is_confirmed,
         )
         .await
+    }
+
+    /// Like [`Self::wait_for_confirmation`], until the operation has a decision. Release 0.4.0 refuses that request.
+    pub async fn wait_for_decision(&self, id: &str) -> ClientResult<Receipt> {
+        let path = format!("/v1/operations/{id}?wait=decided");
+        (self.poll_until(&path, |receipt: &Receipt| receipt.decision.is_some())).await
     }
 
     /// Polls `/v1/status` until `is_done` holds. The caller needs a timeout.

@@ -15,6 +15,7 @@ mod error_codes;
 mod events;
 pub mod fleet;
 mod history;
+mod hold_delivery;
 pub mod hub;
 mod idempotency_keys;
 mod imports;
@@ -106,6 +107,7 @@ fn list_routes() -> OpenApiRouter<ApiState> {
         .routes(routes!(policies::list_items))
         .routes(routes!(policies::list_lots))
         .routes(routes!(policies::list_holds))
+        .routes(routes!(hold_delivery::get_hold_delivery))
         .routes(routes!(policies::list_site_rights))
         .routes(routes!(audit::list_period_totals))
         .routes(routes!(audit::list_subjects))

@@ -4,7 +4,7 @@ use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
 use kumo_chain::{ChainState, Role};
-use kumo_ledger::Ledger;
+use kumo_ledger::{Ledger, query::HoldItem};
 use kumo_log::{DatabaseId, PublicKey};
 use kumo_node::{ConfirmerState, Node};
 use kumo_view::{Application, ViewKind, ViewReader};
@@ -116,6 +116,15 @@ pub struct Status {
     pub applied_checkpoint_count: Option<u64>,
     /// The highest checkpoint count that the peers have or are fetching.
     pub known_checkpoint_count: u64,
+    /// The confirmed entries that the view is known to lack. A node without a link to a hub may lack more.
+    #[serde(default)]
+    pub lag_entry_count: u64,
+    /// The stored entries that have a `decision`, and that the view has not confirmed yet.
+    #[serde(default)]
+    pub decided_entry_count: usize,
+    /// The holds that a hub has reported, and that the view lacks. The precheck refuses their lots already.
+    #[serde(default)]
+    pub reported_holds: Vec<HoldItem>,
     /// The confirmed length of the certified snapshot that the node stores, or 0.
     pub snapshot_length: u64,
     /// The snapshot that the node is downloading.
@@ -188,14 +197,19 @@ pub async fn collect_status(node: &Node, kind: ViewKind) -> ApiResult<(Status, L
     let plan_notice = chain.and_then(|chain| describe_exceeded_plan(node, chain));
     let backlog_notice =
         (reader.as_ref()).and_then(|reader| describe_outdated_backlogs(node, reader));
+    // The status must be available with unreadable rows, which `problems` reports.
+    let reported_holds = (reader.as_ref())
+        .and_then(|reader| kumo_ledger::list_reported_holds(&reader.urgent_rows(), reader).ok())
+        .unwrap_or_default();
     let time_ms = node.read_wall_clock_ms();
     let status = Status {
         time_ms,
         hub_time_ms: time_ms.saturating_add(node.read_clock_state().get_hub_offset_ms()),
         rules_version,
         newest_rules_version: Ledger.rules_version(),
-        notices: rules_notice
+        notices: describe_reported_holds(&reported_holds)
             .into_iter()
+            .chain(rules_notice)
             .chain(plan_notice)
             .chain(backlog_notice)
             .chain(chain.and_then(|chain| describe_blocked_reconciler(node, chain)))
@@ -203,6 +217,11 @@ pub async fn collect_status(node: &Node, kind: ViewKind) -> ApiResult<(Status, L
             .collect(),
         warnings: Vec::from_iter(chain.and_then(|chain| describe_single_admin(node, chain))),
         applied_checkpoint_count: chain.map(|chain| chain.checkpoint_count()),
+        lag_entry_count: reader.as_ref().map_or(replica.known_length, |reader| {
+            replica.known_length.max(reader.get_reported_length()) - reader.confirmed_length()
+        }),
+        decided_entry_count: (reader.as_ref()).map_or(0, ViewReader::count_reported_decisions),
+        reported_holds,
         name: replica.name,
         roles: replica.roles.iter().collect(),
         site: node.settings().site.clone(),
@@ -256,6 +275,22 @@ pub async fn collect_status(node: &Node, kind: ViewKind) -> ApiResult<(Status, L
         status,
         reader.as_ref().map(Lengths::from).unwrap_or_default(),
     ))
+}
+
+/// The stock rows of the view do not show those lots as held yet.
+fn describe_reported_holds(holds: &[HoldItem]) -> Option<String> {
+    const MAX_LOT_COUNT: usize = 5;
+    let describe_lot = |hold: &HoldItem| format!("lot {:?} of {:?}", hold.lot, hold.item);
+    let mut lots = Vec::from_iter(holds.iter().take(MAX_LOT_COUNT).map(describe_lot));
+    lots.extend(
+        (holds.len() > MAX_LOT_COUNT).then(|| format!("and {} more", holds.len() - MAX_LOT_COUNT)),
+    );
+    (!lots.is_empty()).then(|| {
+        format!(
+            "a hub reports a recall that this device's figures do not show yet; set aside {}",
+            lots.join(", ")
+        )
+    })
 }
 
 /// Cards and reports date an entry by the corrected wall clock of its writer.

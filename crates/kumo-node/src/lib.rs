@@ -63,6 +63,7 @@ mod receipts;
 mod recovery;
 mod repeated_writes;
 mod restrictions;
+mod row_delivery;
 mod rules_upgrade;
 mod runtime;
 mod searches;
@@ -98,6 +99,7 @@ pub use receipts::{
 pub use recovery::{
     FollowSummary, MergeSummary, RecoveryError, Takeover, export_without_key, follow_chain,
 };
+pub use row_delivery::{Recipient, RowDelivery};
 pub use runtime::allocator::release_thread_memory;
 #[cfg(feature = "mimalloc")]
 pub use runtime::allocator::{Allocator, configure_allocator};

@@ -26,7 +26,7 @@ mod snapshots;
 #[cfg(test)]
 mod tests;
 
-pub use bulletins::recipients::RecipientsRequest;
+pub use bulletins::recipients::{KeyPrefix, RecipientsRequest, compute_key_prefix};
 pub use confirmation::operator_requests::{OperatorRequest, record_chain_choice};
 pub use context::late_copies::count_late_copies;
 pub use context::{
@@ -34,8 +34,8 @@ pub use context::{
     records::copy_idempotency_records,
 };
 pub use fleet::{
-    FleetMember, MemberProfile, MergeProgress, OldMembersRequest, SiteMerge, Transfer,
-    TransferUnit, format_names,
+    FleetMember, MemberProfile, MemberSitesRequest, MergeProgress, OldMembersRequest, SiteMerge,
+    Transfer, TransferUnit, format_names,
 };
 pub use interface::{
     Idempotency, Input, OpenError, Output, RepeatedWrite, ReplicaConfig, Reply, Request,

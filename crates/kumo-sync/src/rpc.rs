@@ -40,6 +40,7 @@ impl Method {
     pub const CHECKPOINT_COMPARISON: Self = Self(37);
     pub const CLOCK_STEP: Self = Self(53);
     pub const RECIPIENTS: Self = Self(65);
+    pub const MEMBER_SITES: Self = Self(66);
 }
 
 /// Who is to answer a request.

@@ -144,6 +144,11 @@ impl ViewReader {
         self.confirmed_length().max(self.bulletins.confirmed_length)
     }
 
+    /// The number of entries that bulletins have decided, and that the view may not have confirmed.
+    pub fn count_reported_decisions(&self) -> usize {
+        self.bulletins.decisions.len()
+    }
+
     /// The final result of the entry `id` that a bulletin has reported.
     pub fn find_reported_decision(&self, id: EntryId) -> Option<Decision> {
         self.bulletins

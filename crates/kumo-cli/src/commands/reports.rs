@@ -165,6 +165,36 @@ async fn check_hold_names(client: &Client, item: &str, lot: &str) -> Result<()> 
     }
 }
 
+/// Says which sites have devices that may still issue a held lot.
+fn format_delivery(delivery: &Value) -> Result<String> {
+    let sites = get_rows(delivery, "missing_sites");
+    let hubs = Vec::from_iter(
+        get_rows(delivery, "unanswered_hubs")
+            .iter()
+            .filter_map(Value::as_str),
+    );
+    if delivery["confirmed"] == false {
+        return Ok("No hub reports the hold yet. Repeat this command to see which sites have received it.\n".to_owned());
+    } else if sites.is_empty() {
+        return Ok("Every device has received the hold.\n".to_owned());
+    }
+    let columns = [
+        "site",
+        "received_count",
+        "member_count",
+        "seconds_since_contact",
+        "missing_members",
+    ];
+    let mut text = format!("\nNot yet received by:\n{}", format_table(&columns, sites)?);
+    if !hubs.is_empty() {
+        text += &format!(
+            "These hubs have not answered, so their sites may have it: {}.\n",
+            hubs.join(", ")
+        );
+    }
+    Ok(text)
+}
+
 pub async fn print_recall(
     client: &Client,
     arguments: RecallArguments,
@@ -178,17 +208,25 @@ pub async fn print_recall(
             hold_names.extend((hold.lot == lot).then_some(hold.hold))
         })
         .await?;
-    let is_held = arguments.hold || !(arguments.release || hold_names.is_empty());
+    let status: kumo_http::status::Status = client.get_json("/v1/status").await?;
+    let is_reported =
+        (status.reported_holds.iter()).any(|hold| hold.item == item && hold.lot == lot);
+    ensure!(
+        !(arguments.release && is_reported),
+        "nothing was saved: this node's view lacks the hold; wait for it with `kumo status --wait`"
+    );
+    let is_held = arguments.hold || is_reported || !(arguments.release || hold_names.is_empty());
     let mut operations = Vec::from_iter(
         hold_names
             .iter()
             .filter(|_| arguments.release)
             .map(|hold| json!({"type": "lot.release", "hold": hold})),
     );
-    if arguments.hold && hold_names.is_empty() {
+    if arguments.hold && hold_names.is_empty() && !is_reported {
         check_hold_names(client, &item, &lot).await?;
         let hold = hex::encode(kumo_node::generate_random_bytes::<8>());
         operations.push(json!({"type": "lot.hold", "hold": hold, "item": item, "lot": lot}));
+        hold_names.push(hold);
     }
     if !operations.is_empty() {
         save_operations(client, &operations, true, None).await?;
@@ -231,6 +269,14 @@ pub async fn print_recall(
         ),
     ];
     let mut text = format!("The lot is {}on hold.\n", if is_held { "" } else { "not " });
+    if let Some(hold) = hold_names.first().filter(|_| !arguments.release) {
+        let path = format!(
+            "/v1/holds/{}/delivery",
+            crate::client::encode_path_segment(hold)
+        );
+        recall["delivery"] = client.get_json(&path).await?;
+        text += &format_delivery(&recall["delivery"])?;
+    }
     for (title, field, columns) in sections {
         text += &format!(
             "\n{title}:\n{}",

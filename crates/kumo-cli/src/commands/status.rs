@@ -294,6 +294,12 @@ fn explain_state(status: &Status) -> Vec<String> {
             HumanCount(missing_count)
         ));
     }
+    if status.lag_entry_count > 0 && status.state == NodeState::Ready {
+        sentences.push(format!(
+            "Its view lacks at least {} confirmed entries, so its figures may be out of date.",
+            HumanCount(status.lag_entry_count)
+        ));
+    }
     sentences.extend(status.merges.iter().map(describe_merge));
     // The merges name only the sites of the largest uploads.
     if status.merges.len() > 1 && status.fleet_backlog_count > 0 {

@@ -14,15 +14,16 @@ use serde_json::value::RawValue;
 use crate::client::{Client, ResponseError, encode_path_segment};
 use crate::output::{check_write_output, print_outcome};
 
-/// The only value of `--wait`.
+/// The default value of `--wait`, and the other one.
 const CONFIRMED: &str = "confirmed";
+const DECIDED: &str = "decided";
 
 /// Query parameters that make a request wait for confirmation.
 #[derive(Debug, clap::Args, Serialize)]
 pub struct WaitArguments {
-    /// Also wait for confirmation, and fail unless every entry is confirmed as applied. After a timeout the
-    /// entries are still saved.
-    #[arg(long, value_name = CONFIRMED, num_args = 0..=1, default_missing_value = CONFIRMED)]
+    /// Also wait for confirmation, and fail unless every entry is confirmed as applied. With `decided`, a hub's
+    /// report of the final result is enough, which is faster while the view lags. After a timeout the entries are still saved.
+    #[arg(long, value_name = "confirmed|decided", num_args = 0..=1, default_missing_value = CONFIRMED)]
     wait: Option<String>,
     /// How long to wait for confirmation [default: 30000].
     #[arg(long)]
@@ -34,13 +35,18 @@ pub struct WaitArguments {
 pub enum Expectation {
     Saved,
     Applied,
+    DecidedAsApplied,
     ConfirmedAsApplied,
 }
 
 impl WaitArguments {
     /// Returns what `--wait` expects, or `default` without that flag.
     pub fn get_expectation(&self, default: Expectation) -> Expectation {
-        (self.wait.as_ref()).map_or(default, |_| Expectation::ConfirmedAsApplied)
+        match self.wait.as_deref() {
+            None => default,
+            Some(DECIDED) => Expectation::DecidedAsApplied,
+            Some(_) => Expectation::ConfirmedAsApplied,
+        }
     }
 
     /// Returns the positional argument ID, which is required.
@@ -51,12 +57,16 @@ impl WaitArguments {
     /// Returns the command's positional argument. The value of `--wait` is optional, so the parser
     /// assigns to it a positional argument that directly follows the flag.
     fn resolve_positional(&mut self, positional: Option<String>) -> Result<Option<String>> {
-        let Some(value) = self.wait.as_mut().filter(|value| *value != CONFIRMED) else {
+        let Some(value) = self
+            .wait
+            .as_mut()
+            .filter(|value| *value != CONFIRMED && *value != DECIDED)
+        else {
             return Ok(positional);
         };
         ensure!(
             positional.is_none(),
-            "--wait is {value:?}; expected `{CONFIRMED}` or no value"
+            "--wait is {value:?}; expected `{CONFIRMED}`, `{DECIDED}` or no value"
         );
         Ok(Some(std::mem::replace(value, CONFIRMED.to_owned())))
     }
@@ -189,9 +199,26 @@ struct Receipt<'a> {
     reason: Option<&'a str>,
     message: Option<String>,
     guaranteed: bool,
+    #[serde(borrow, default)]
+    decision: Option<Decision<'a>>,
+}
+
+#[derive(Clone, Copy, Deserialize)]
+struct Decision<'a> {
+    outcome: &'a str,
+    reason: Option<&'a str>,
 }
 
 impl Receipt<'_> {
+    /// Replaces a tentative outcome by the final one, if a hub has reported that.
+    fn apply_decision(&mut self) {
+        if let Some(Decision { outcome, reason }) =
+            self.decision.filter(|_| self.status != CONFIRMED)
+        {
+            (self.status, self.outcome, self.reason) = (DECIDED, outcome, reason);
+        }
+    }
+
     fn is_duplicate(&self) -> bool {
         self.reason == Some(Reason::DUPLICATE.name())
     }
@@ -214,9 +241,21 @@ impl Receipt<'_> {
 
     fn find_failure(&self, expectation: Expectation) -> Option<ResponseError> {
         let Self { id, status, .. } = self;
-        if expectation == Expectation::ConfirmedAsApplied && *status != CONFIRMED {
+        let missing_state = match (expectation, *status) {
+            (_, CONFIRMED) | (Expectation::Saved | Expectation::Applied, _) => None,
+            // A decided rejection is final, whatever the command waits for.
+            (Expectation::ConfirmedAsApplied, DECIDED)
+                if self.reason.is_some() && !self.is_duplicate() =>
+            {
+                None
+            }
+            (Expectation::ConfirmedAsApplied, _) => Some((CONFIRMED, "")),
+            (Expectation::DecidedAsApplied, DECIDED) => None,
+            (Expectation::DecidedAsApplied, _) => Some((DECIDED, " decided")),
+        };
+        if let Some((state, value)) = missing_state {
             let message = format!(
-                "entry {id} is saved, but was not confirmed before the timeout; do not write it again, and follow it with `kumo receipt {id} --wait`"
+                "entry {id} is saved, but was not {state} before the timeout; do not write it again, and follow it with `kumo receipt {id} --wait{value}`"
             );
             return Some(ResponseError::new("timeout", message));
         }
@@ -242,10 +281,11 @@ pub fn print_receipts(
         items: Option<Vec<Receipt<'a>>>,
     }
     let json = String::from(Box::<str>::from(response));
-    let receipts = match serde_json::from_str::<Receipts>(&json)?.items {
+    let mut receipts = match serde_json::from_str::<Receipts>(&json)?.items {
         Some(receipts) => receipts,
         None => vec![serde_json::from_str(&json)?],
     };
+    receipts.iter_mut().for_each(Receipt::apply_decision);
     let text = match (is_json, receipts.is_empty()) {
         (true, _) => json.clone(),
         (false, true) => "Nothing was written.".to_owned(),

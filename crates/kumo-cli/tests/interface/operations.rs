@@ -16,6 +16,7 @@ fn receipt_is_confirmed_and_can_be_read_again() {
         .expect_ok();
     let position = receipt["position"].as_u64().unwrap();
     let expected = json!({"id": receipt["id"], "status": "confirmed", "outcome": "applied", "reason": null,
+        "decision": {"position": position, "outcome": "applied", "reason": null},
         "guaranteed": false, "position": position, "confirmed_length": position + 1, "length": position + 1});
     assert_eq!(receipt, expected);
     let id = receipt["id"].as_str().unwrap();

@@ -196,6 +196,7 @@ impl FollowArgs {
         .await?;
         let (follower, site) = (cluster.get_client(followers[0]), &following_sites[0]);
         let config = ProbeConfig {
+            waits_for_decisions: false,
             nodes: writers,
             write_rate: self.write_rate,
             workload,

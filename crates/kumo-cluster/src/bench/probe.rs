@@ -35,6 +35,8 @@ pub enum ProbeKind {
     Confirmation,
     /// A read of the stock of one site and item.
     Read,
+    /// From the start of a write until its writer reports its final result.
+    Decision,
 }
 
 /// One request.
@@ -105,6 +107,8 @@ pub struct ProbeConfig {
     pub nodes: Vec<usize>,
     /// Writes per second over all `nodes`. Reads run at 100 per second.
     pub write_rate: u32,
+    /// Whether each write waits for its decision before its confirmation.
+    pub waits_for_decisions: bool,
     /// The source of the operations.
     pub workload: StandardWorkload,
     /// Where the writes are recorded.
@@ -173,7 +177,7 @@ async fn run_probes(
             _ = write_timer.tick(), if config.write_rate > 0 => {
                 let stream = streams.entry(node).or_insert_with(|| config.workload.generate_live(node));
                 let operation = stream.next().unwrap_or_default();
-                tasks.spawn(probe_write(client, node, operation, config.saved.clone(), permits.clone(), results.clone()));
+                tasks.spawn(probe_write(client, node, operation, config.waits_for_decisions, config.saved.clone(), permits.clone(), results.clone()));
             }
             _ = read_timer.tick() => {
                 tasks.spawn(probe_read(client, node, stock_keys.choose(&mut generator).cloned(), results.clone()));
@@ -210,17 +214,29 @@ async fn probe_write(
     client: NodeClient,
     node: usize,
     operation: String,
+    waits_for_decision: bool,
     saved: SavedOperations,
     confirmation_permits: Arc<Semaphore>,
     results: ProbeResults,
 ) -> anyhow::Result<()> {
     let finish_write = results.start_measurement(ProbeKind::Write, node);
     let finish_confirmation = results.start_measurement(ProbeKind::Confirmation, node);
+    let finish_decision =
+        waits_for_decision.then(|| results.start_measurement(ProbeKind::Decision, node));
     let receipt = write_with_retry(&client, &operation, &saved).await?;
     finish_write();
+    let mut decision = None;
+    if let Some(finish_decision) = finish_decision {
+        decision = client.wait_for_decision(&receipt.id).await?.decision;
+        finish_decision();
+    }
     let _permit = confirmation_permits.acquire().await?;
-    client.wait_for_confirmation(&receipt.id).await?;
+    let receipt = client.wait_for_confirmation(&receipt.id).await?;
     finish_confirmation();
+    anyhow::ensure!(
+        decision.is_none() || decision == receipt.decision,
+        "the decision {decision:?} differs from the confirmed {receipt:?}"
+    );
     Ok(())
 }
 

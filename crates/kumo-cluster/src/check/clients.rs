@@ -22,6 +22,7 @@ const MAX_ATTEMPT_COUNT: usize = 20;
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_REQUEST_GAP: Duration = Duration::from_secs(5);
 const WAIT_QUERY: &str = "wait=confirmed&timeout_ms=1500";
+const DECISION_QUERY: &str = "wait=decided&timeout_ms=1500";
 const HISTORY_PAGE_SIZE: u64 = 400;
 /// A node gets one more client for each multiple of this rate.
 const REQUESTS_PER_SECOND_PER_CLIENT: f64 = 8.0;
@@ -76,6 +77,7 @@ pub fn spawn_clients(
             lengths: Lengths::default(),
             saved_writes: Vec::new(),
             reservation: None,
+            has_decisions: false,
         };
         let share = (1.0 / rank as f64 / total_weight + 1.0 / node_count as f64) / 2.0;
         let rate = f64::from(load.rate) * share;
@@ -104,6 +106,8 @@ struct Client {
     /// The key and last entry of each acknowledged write.
     saved_writes: Vec<(u64, EntryId)>,
     reservation: Option<String>,
+    /// Whether the node has shown a decision. Release 0.4.0 has none, and refuses `wait=decided`.
+    has_decisions: bool,
 }
 
 impl Client {
@@ -164,6 +168,7 @@ impl Client {
         let query = match self.random.random_range(0..10) {
             0..2 if count == 1 => "precheck=true".into(),
             2 => format!("precheck=false&{WAIT_QUERY}"),
+            3 if self.has_decisions => format!("precheck=false&{DECISION_QUERY}"),
             _ => "precheck=false".into(),
         };
         self.write_operations(operations, &query).await;
@@ -224,6 +229,7 @@ impl Client {
         match self.recorder.send_write(self.node, request, query).await {
             Ok((lengths, Body::Entries(mut receipts))) => {
                 self.lengths = lengths;
+                self.has_decisions |= receipts.iter().any(|receipt| receipt.decision.is_some());
                 Ok(receipts.pop())
             }
             Ok(_) => Ok(None),

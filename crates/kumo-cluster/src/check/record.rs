@@ -62,6 +62,8 @@ pub struct Receipt {
     pub status: Option<ReceiptStatus>,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub guaranteed: bool,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub decision: Option<crate::client::Decision>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

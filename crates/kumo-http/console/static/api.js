@@ -4,7 +4,7 @@ import { saveFile, tokenStorage } from "./app.js";
 
 /**
  * @typedef {{type: string, [field: string]: any}} Operation
- * @typedef {{id: string, status: string, outcome: string, reason: string | null, guaranteed: boolean}} Receipt
+ * @typedef {{id: string, status: string, outcome: string, reason: string | null, guaranteed: boolean, decision?: {reason: string | null} | null}} Receipt
  * @typedef {object} Stock
  * @property {string} site
  * @property {string} item
@@ -87,6 +87,9 @@ import { saveFile, tokenStorage } from "./app.js";
  * @property {number} confirmed_length
  * @property {number} entries_applied
  * @property {number} own_unconfirmed_count
+ * @property {number} lag_entry_count
+ * @property {number} decided_entry_count
+ * @property {{hold: string, item: string, lot: string}[]} reported_holds
  * @property {number | null} seconds_since_hub_contact
  * @property {number} time_ms
  * @property {number} hub_time_ms

@@ -9,6 +9,8 @@ import { renderMerges } from "./fleet.js";
 import { patchChildren } from "./redraw.js";
 import { describeAge, describeMessage, localizeTimes } from "./text.js";
 
+const MIN_SHOWN_LAG_ENTRIES = 1000;
+
 /** @type {string[]} */
 let statusNotices = [];
 let pageNotice = "";
@@ -26,6 +28,12 @@ function setText(id, text) {
   if (getElement(id).textContent !== text) getElement(id).textContent = text;
 }
 
+/** A smaller lag passes within seconds, and would only make the header flicker. @param {Status} status */
+function describeLag({ lag_entry_count: count, decided_entry_count: decidedCount, reported_holds: holds }) {
+  const isShown = count >= MIN_SHOWN_LAG_ENTRIES || (count > 0 && decidedCount + holds.length > 0);
+  return isShown ? ` · Figures are ${count.toLocaleString()} ${count === 1 ? "entry" : "entries"} behind the hubs` : "";
+}
+
 /** @param {Status} status */
 export function showStatus(status) {
   lastResponseTime = new Date();
@@ -37,7 +45,7 @@ export function showStatus(status) {
   setText("node-name", status.name ?? "");
   setText(
     "connection",
-    `${contact} · ${count.toLocaleString()} unconfirmed ${count === 1 ? "write" : "writes"} of this device`,
+    `${contact} · ${count.toLocaleString()} unconfirmed ${count === 1 ? "write" : "writes"} of this device${describeLag(status)}`,
   );
   patchChildren(getElement("merges"), renderMerges(status.merges));
   showHubAlert(status);

@@ -31,6 +31,7 @@ import { isPlausibleName, isSameName, listOwnSites, resolveItem, suggestNames } 
 import { renderMissingWork } from "./reports.js";
 import { canAdminister } from "./signin.js";
 import {
+  describeAge,
   describeFailure,
   describeItem,
   describeNotes,
@@ -258,6 +259,41 @@ function renderRecall({ stock, in_transit: handoffs, outflows, has_all_outflows:
   ];
 }
 
+/** @typedef {{site: string | null, member_count: number, received_count: number, missing_members: string[], seconds_since_contact: number | null}} MissingSite */
+
+/** Lists the sites whose devices may still issue the lot of `hold`. @param {{hold: string, item: string, lot: string}} hold */
+function openDelivery(hold) {
+  return openListDialog(
+    `Who has received the hold of ${describeItem(hold)}`,
+    "The list is not available",
+    async (container, signal) => {
+      /** @type {{confirmed: boolean, unanswered_hubs: string[], missing_sites: MissingSite[]}} */
+      const delivery = await getJson(`/v1/holds/${encodeURIComponent(hold.hold)}/delivery`, {}, signal);
+      const rows = delivery.missing_sites.map((row) => ({
+        key: row.site ?? "",
+        cells: [
+          row.site ?? "Unknown site",
+          `${row.received_count.toLocaleString()} of ${row.member_count.toLocaleString()}`,
+          row.missing_members.map(isolateName).join(", "),
+          row.seconds_since_contact === null ? "Never" : describeAge(row.seconds_since_contact),
+        ],
+      }));
+      const hubs = delivery.unanswered_hubs.map(isolateName).join(", ");
+      const warning = delivery.confirmed
+        ? hubs && `These hubs have not answered, so their sites may have it: ${hubs}.`
+        : "No hub reports the hold yet.";
+      container.append(
+        createElement("p", { role: "alert" }, warning),
+        createTable(
+          ["Site", "Received by", "Not yet received by", "Last contact"],
+          rows,
+          "Every device has received it.",
+        ),
+      );
+    },
+  );
+}
+
 /** @param {boolean} isAdmin @param {{item?: string, lot?: string}} selection */
 function openRecall(isAdmin, selection) {
   return openListDialog("Trace or recall a lot", "", async (container, signal) => {
@@ -298,7 +334,7 @@ function openRecall(isAdmin, selection) {
           "Hold at every site",
           { type: "lot.hold", item, lot },
           {
-            title: `Hold ${describeItem({ item, lot })}. An offline device learns of it at its next merge.`,
+            title: `Hold ${describeItem({ item, lot })}. An offline device learns of it as soon as it has a link.`,
             fields: [NOTE_FIELD],
             generatedField: "hold",
             className: suggestions ? "" : "primary",
@@ -309,7 +345,12 @@ function openRecall(isAdmin, selection) {
         );
         const action = isAdmin ? holdButton : "An admin can put this lot on hold.";
         const holdState = suggestions ? "This name has a hold, which stops no known goods." : createWarning("on hold");
-        const hold = createElement("p", {}, holds.some((row) => isSameName(row.lot, lot)) ? holdState : action);
+        const reportedHolds = status.reported_holds.filter((/** @type {{item: string}} */ row) => row.item === item);
+        const hold = createElement(
+          "p",
+          {},
+          [...holds, ...reportedHolds].some((row) => isSameName(row.lot, lot)) ? holdState : action,
+        );
         const missingWork = renderMissingWork(writers, status);
         result.replaceChildren(
           ...(suggestions
@@ -387,9 +428,11 @@ export function createDisposeButton(stock, ownSites) {
   });
 }
 
-/** @param {boolean} isAdmin */
-async function renderHolds(isAdmin) {
-  const rows = (await getAllItems("/v1/holds")).map((row) => {
+/** @param {boolean} isAdmin @param {import("./api.js").Status["reported_holds"]} reportedHolds Those that the view may lack. */
+async function renderHolds(isAdmin, reportedHolds) {
+  const holds = await getAllItems("/v1/holds");
+  const missingHolds = reportedHolds.filter(({ hold }) => !holds.some((row) => row.hold === hold));
+  const rows = [...holds, ...missingHolds].map((row) => {
     const releaseButton = createOperationButton(
       "Release",
       { type: "lot.release", hold: row.hold },
@@ -401,7 +444,8 @@ async function renderHolds(isAdmin) {
         describeItem(row),
         createActions(
           createButton("Trace", () => openRecall(isAdmin, row)),
-          isAdmin ? releaseButton : "",
+          isAdmin ? createButton("Who has it", () => openDelivery(row)) : "",
+          isAdmin && holds.includes(row) ? releaseButton : "",
         ),
       ],
     };
@@ -462,7 +506,7 @@ export async function renderLots(query, status) {
       createButton("Trace or recall a lot", () => openRecall(isAdmin, {}), "primary"),
       expiryButton,
     ),
-    ...(await renderHolds(isAdmin)),
+    ...(await renderHolds(isAdmin, status.reported_holds)),
     createElement("h2", {}, "Expired, or expiring within"),
     createActions(...HORIZONS_IN_DAYS.map(createHorizonButton)),
     createTable(["Site", "Item", "Expires on", "On hand", ""], tableRows, "No expiring stock matches."),

@@ -171,6 +171,8 @@ const refreshPage = serializeCalls(async () => {
     status.length,
     status.confirmed_length,
     status.entries_applied,
+    status.decided_entry_count,
+    status.reported_holds,
     status.roles,
     status.quorum,
     getAccounts(),

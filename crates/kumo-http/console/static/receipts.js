@@ -7,6 +7,8 @@ import { addDetail, createBadge, createElement, createTable } from "./dom.js";
 import { describeReason } from "./text.js";
 
 const MAX_RECENT_WRITES = 5;
+/** The decisions of a larger write are not read one by one, so it is shown as tentative until it is confirmed. */
+const MAX_DECIDED_ENTRIES = 50;
 const STORAGE_KEY = "kumo.writes";
 
 /**
@@ -65,12 +67,24 @@ async function readEntries(ids) {
   return entries;
 }
 
+/** Returns the decisions of the entries `ids`, if all have one. @param {string[]} ids */
+async function readDecisions(ids) {
+  /** @type {Receipt[]} */
+  const receipts = await Promise.all(ids.map((id) => getJson(`/v1/operations/${id}`)));
+  const decisions = receipts.flatMap(({ decision }) => decision ?? []);
+  return decisions.length === ids.length ? decisions : undefined;
+}
+
 /** A write of many entries is read whole only once, when its last entry is confirmed. @param {RecentWrite} write */
 async function refreshWrite(write) {
   const { receipt: previousReceipt, earlierIds = [] } = write;
   /** @type {Receipt} */
   const receipt = await getJson(`/v1/operations/${previousReceipt.id}`);
-  if (earlierIds.length === 0 || receipt.status === "confirmed")
+  if (receipt.status !== "confirmed" && receipt.decision && earlierIds.length < MAX_DECIDED_ENTRIES) {
+    const decisions = await readDecisions(earlierIds);
+    if (decisions)
+      Object.assign(write, combineOutcomes({ ...receipt, status: "decided" }, [...decisions, receipt.decision]));
+  } else if (earlierIds.length === 0 || receipt.status === "confirmed")
     Object.assign(write, combineOutcomes(receipt, [...(await readEntries(earlierIds)), receipt]));
 }
 
@@ -81,7 +95,7 @@ export async function renderRecentWrites() {
     await refreshWrite(write).catch(() => {});
   }
   const rows = recentWrites.map(({ description, receipt, earlierIds = [], rejectedCount, operation }) => {
-    const state = receipt.guaranteed && receipt.status !== "confirmed" ? "guaranteed" : receipt.status;
+    const state = receipt.guaranteed && receipt.status === "tentative" ? "guaranteed" : receipt.status;
     const extent = rejectedCount && earlierIds.length > 0 ? `${rejectedCount} of ${earlierIds.length + 1} entries` : "";
     const outcome = addDetail(createOutcome(receipt.reason, operation), extent);
     return { key: receipt.id, cells: [description, createBadge(state), outcome] };

@@ -140,13 +140,13 @@ export async function startFixture() {
   await startBrowser();
 }
 
-/** Starts `kumo cluster` with three hubs and two camps of one device each, and returns the second camp's device. */
-export async function startCluster() {
+/** Starts `kumo cluster` with three hubs and two camps of one device each, and returns the second camp's device. @param {string[]} options */
+export async function startCluster(...options) {
   root = mkdtempSync(join(tmpdir(), "kumo-console-"));
   const [directory, sizes] = [join(root, "cluster"), ["--confirmers", "3", "--camps", "2", "--devices", "2"]];
   const runner = new TestNode("cluster", "");
   addedHubs.push(runner);
-  runner.child = spawn(BINARY, ["cluster", "up", "--directory", directory, ...sizes], {
+  runner.child = spawn(BINARY, ["cluster", "up", "--directory", directory, ...sizes, ...options], {
     env: runner.env,
     stdio: ["ignore", "ignore", "inherit"],
   });

@@ -21,8 +21,15 @@ pub struct RecipientsRequest(pub Bytes);
 
 impl RpcRequest for RecipientsRequest {
     const METHOD: Method = Method::RECIPIENTS;
-    /// The first 8 bytes of each member's key.
-    type Response = Vec<[u8; 8]>;
+    type Response = Vec<KeyPrefix>;
+}
+
+/// Identifies a member in a list for an admin.
+pub type KeyPrefix = [u8; 8];
+
+/// Returns the prefix of `key`.
+pub fn compute_key_prefix(key: &PublicKey) -> KeyPrefix {
+    std::array::from_fn(|index| key.0[index])
 }
 
 /// Stores the covered checkpoint `count` of `member`. Counts within `known_counts` all stand for the same restrictions.

@@ -10,6 +10,7 @@ use kumo_log::{LogId, PublicKey};
 use serde::{Deserialize, Serialize};
 
 use super::{FleetMonitor, MemberProfile, MergeProgress, merges::is_log_closed};
+use crate::bulletins::recipients::{KeyPrefix, compute_key_prefix};
 use crate::context::{environment::Environment, storage::ChainStorage};
 use crate::rpc::{Call, Method, RpcRequest};
 use crate::{context::Context, replication::missing_logs::MemberReports};
@@ -26,6 +27,15 @@ pub struct OldMembersRequest(pub u32);
 impl RpcRequest for OldMembersRequest {
     const METHOD: Method = Method::OLD_MEMBERS;
     type Response = Vec<String>;
+}
+
+/// Asks a confirmer for the members of each site, with the seconds since their last contacts.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct MemberSitesRequest;
+
+impl RpcRequest for MemberSitesRequest {
+    const METHOD: Method = Method::MEMBER_SITES;
+    type Response = BTreeMap<Option<String>, Vec<(KeyPrefix, Option<u64>)>>;
 }
 
 /// Quotes the first ten of `names`, and counts the others.
@@ -180,6 +190,29 @@ impl FleetMonitor {
         members.sort_by_key(|state| !context.storage.is_confirmer(&state.member.key));
         let names = members.into_iter().map(|state| state.member.name).collect();
         call.responder.send_response(&mut context.env, &names);
+    }
+
+    pub fn answer_member_sites_request(
+        &self,
+        call: Call<MemberSitesRequest>,
+        context: &mut Context,
+    ) {
+        let mut sites = BTreeMap::<_, Vec<_>>::new();
+        for state in self.list_members(&context.storage, &context.env) {
+            let seconds = state.contact_age_ms.map(|age_ms| age_ms / 1000);
+            let members = sites.entry(state.profile.site).or_default();
+            members.push((compute_key_prefix(&state.member.key), seconds));
+        }
+        call.responder.send_response(&mut context.env, &sites);
+    }
+
+    /// The greatest confirmed length that a peer has told this node to reach.
+    pub fn get_target_length(&self) -> u64 {
+        let reports = self.links.values().map(|state| state.received_progress);
+        reports
+            .map(|report| report.confirmed_length)
+            .max()
+            .unwrap_or(0)
     }
 
     /// Names those of the refused `keys` that have not been upgraded since.

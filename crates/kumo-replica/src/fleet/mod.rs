@@ -30,7 +30,9 @@ use kumo_sync::{
 };
 use rand::RngExt;
 
-pub use self::listing::{FleetMember, OldMembersRequest, SiteMerge, format_names};
+pub use self::listing::{
+    FleetMember, MemberSitesRequest, OldMembersRequest, SiteMerge, format_names,
+};
 use crate::{
     context::{Context, environment::Environment, storage::ChainStorage},
     snapshots::SnapshotManager,

@@ -117,6 +117,9 @@ impl Replica {
             Method::RECIPIENTS => {
                 (self.bulletins.publisher).answer_recipients_request(call.decode(env)?, context)
             }
+            Method::MEMBER_SITES => {
+                (self.fleet).answer_member_sites_request(call.decode(env)?, context)
+            }
             Method::OLD_MEMBERS => self
                 .fleet
                 .answer_old_members_request(call.decode(env)?, context),

@@ -85,6 +85,8 @@ pub struct Status {
     pub fleet_backlog_count: u64,
     /// The entries that this node knows to be confirmed. Its view may lack the last of them.
     pub chain_length: u64,
+    /// The greatest confirmed length here, in the snapshot that the node downloads, or in a report of a peer.
+    pub known_length: u64,
     /// The entries of this node that are not confirmed.
     pub own_unconfirmed_count: u64,
     /// The entries that wait for their dependencies.
@@ -260,6 +262,9 @@ impl StatusSources<'_> {
         status.unconfirmed_entry_count = counts.held;
         status.fleet_backlog_count = self.context.peers.get_fleet_backlog();
         status.chain_length = storage.graph().chain().confirmed_length();
+        let download_length = (status.snapshot_download.as_ref()).map_or(0, |x| x.confirmed_length);
+        status.known_length =
+            (status.chain_length.max(download_length)).max(self.fleet.get_target_length());
         status.own_unconfirmed_count = self.count_own_unconfirmed(storage);
         status.staged_entry_count = counts.staged;
         status.merges = self.fleet.list_merges(storage, &self.context.env);

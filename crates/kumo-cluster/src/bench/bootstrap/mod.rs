@@ -247,6 +247,7 @@ impl Benchmark<'_> {
             [*self.residents.last().unwrap_or(&resident), 0]
                 .map(|node| cluster.get_pid(node).and_then(read_private_bytes));
         let config = ProbeConfig {
+            waits_for_decisions: false,
             nodes: self.residents.clone(),
             write_rate: WRITE_RATE,
             workload: self.workload.clone(),

@@ -33,6 +33,7 @@ impl Benchmark {
         let min_length = setup.status.confirmed_length + u64::from(self.args.operations);
         let recorder = LengthRecorder::start(cluster, cluster.list_nodes(), min_length);
         let config = ProbeConfig {
+            waits_for_decisions: setup.status.lag_entry_count.is_some(),
             nodes: cluster.list_devices().collect(),
             write_rate: self.args.write_rate,
             workload: self.workload.clone(),

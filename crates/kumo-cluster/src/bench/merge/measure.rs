@@ -187,6 +187,7 @@ impl Benchmark {
 
     async fn start_probes(&self) -> anyhow::Result<Probes> {
         let config = ProbeConfig {
+            waits_for_decisions: false,
             nodes: self.fleet.clone(),
             write_rate: self.args.write_rate,
             workload: self.live_workload.clone(),

@@ -272,6 +272,7 @@ impl Outage {
 
     async fn start_probes(&self, nodes: &[usize], write_rate: u32) -> anyhow::Result<Probes> {
         let config = ProbeConfig {
+            waits_for_decisions: false,
             nodes: nodes.to_vec(),
             write_rate,
             workload: self.workload.clone(),

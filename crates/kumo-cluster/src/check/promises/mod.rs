@@ -3,6 +3,7 @@
 mod access;
 mod availability;
 mod catch_up;
+mod decisions;
 mod durability;
 mod failures;
 mod history_gaps;
@@ -42,6 +43,7 @@ pub fn check_record(record: &Record) -> Report {
         retries::check_retries(&index, &mut report);
         monotonicity::check_sessions(&index, &mut report);
         views::check_views(&index, &mut report);
+        decisions::check_decisions(&index, &mut report);
         failures::check_failures(&index, &mut report);
         availability::check_responses(&index, &mut report);
         access::check_removed_members(&index, &mut report);

@@ -117,6 +117,8 @@ pub(super) struct ReturnReport {
     hub_slowest_status_seconds: Spread,
     device_slowest_status_seconds: Spread,
     write_latency: Latencies,
+    decide_latency: Latencies,
+    decide_latency_after_own_backlog: Latencies,
     confirm_latency: Latencies,
     confirm_latency_after_own_backlog: Latencies,
     hub_time: Option<TimeShares>,
@@ -234,6 +236,11 @@ impl ReturnReport {
             hub_slowest_status_seconds: analysis.compute_slowest_statuses(hubs()),
             device_slowest_status_seconds: analysis.compute_slowest_statuses(devices()),
             write_latency: analysis.compute_latencies(ProbeKind::Write, |_| true),
+            decide_latency: analysis.compute_latencies(ProbeKind::Decision, |_| true),
+            decide_latency_after_own_backlog: analysis
+                .compute_latencies(ProbeKind::Decision, |probe| {
+                    analysis.is_after_own_backlog(probe)
+                }),
             confirm_latency: analysis.compute_latencies(ProbeKind::Confirmation, |_| true),
             confirm_latency_after_own_backlog: analysis
                 .compute_latencies(ProbeKind::Confirmation, |probe| {

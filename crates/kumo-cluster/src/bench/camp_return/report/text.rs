@@ -152,6 +152,11 @@ impl ReturnReport {
         rows.extend([
             heading("Fresh writes, p50 / p99, s"),
             ("  Until saved", self.write_latency.to_string()),
+            ("  Until decided", self.decide_latency.to_string()),
+            (
+                "    after the camp's own backlog",
+                self.decide_latency_after_own_backlog.to_string(),
+            ),
             ("  Until confirmed", self.confirm_latency.to_string()),
             ("    after the camp's own backlog", own_latency.to_string()),
         ]);

@@ -679,3 +679,16 @@ fn rejected_guarantee_is_a_violation_unless_the_device_was_restored() {
         record.add_fault(FaultKind::Wipe, 500.0, 501.0);
     });
 }
+
+#[test]
+fn decision_that_differs_from_the_final_order_violates_p2() {
+    let set_decision = |position, reason: Option<&'static str>| {
+        move |record: &mut Record| {
+            let reason = reason.map(String::from);
+            record.get_receipt(1).decision = Some(crate::client::Decision { position, reason });
+        }
+    };
+    assert_passes(set_decision(1, Some("not_found")));
+    assert_violates(Promise::P2, set_decision(2, Some("not_found")));
+    assert_violates(Promise::P2, set_decision(1, None));
+}
