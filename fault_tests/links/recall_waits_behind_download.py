@@ -69,31 +69,33 @@ def check_lagging_camp(network):
     hub.write_confirmed({"type": "lot.hold", "hold": "recall", "item": "insulin", "lot": "A"})
     if "--returning" in sys.argv:
         missing_sites = hub.get_json("/v1/holds/recall/delivery")["missing_sites"]
-        check_condition([site["missing_members"] for site in missing_sites] == [[device.name]], f"{missing_sites}")
+        check_condition(
+            [site["missing_members"] for site in missing_sites] == [[device.name]],
+            "only the offline device lacks the recall",
+        )
         shape_uplink()
         wait_until(lambda: device.get_status()["peers"], "the uplink", interval=0.01)
     start_time = time.monotonic()
 
-    check_condition(poll_until(lambda: has_recall(device), TIMEOUT_SECONDS), "the recall has not arrived")
+    check_condition(poll_until(lambda: has_recall(device), TIMEOUT_SECONDS), "the recall arrives")
     status, body = device.send_operation(RECALLED_ISSUE)
-    check_condition(status == 409 and body["error"]["code"] == "lot_held", f"the recalled lot gave {status}: {body}")
+    check_condition(status == 409 and body["error"]["code"] == "lot_held", f"the recalled lot is refused: {status}")
     log_step(f"the recall is enforced after {time.monotonic() - start_time:.1f} s")
 
     start_time = time.monotonic()
     claim = build_stock("issue", "north", "insulin", 1, lot="B")
     receipt = device.write_operation(claim, precheck="false", wait="decided", timeout_ms=1000 * TIMEOUT_SECONDS)
     log_step(f"the claim is decided after {time.monotonic() - start_time:.1f} s")
-    check_condition(receipt["decision"], f"the claim has no decision: {receipt}")
     expected = hub.wait_until_confirmed(receipt["id"])
-    check_condition(receipt["decision"] == expected["decision"], f"{receipt} differs from {expected}")
-    check_condition(expected["reason"] == "insufficient_stock", f"the claim gave {expected}")
+    check_condition(receipt["decision"] == expected["decision"], f"the decision {receipt['decision']} is the hub's")
+    check_condition(expected["reason"] == "insufficient_stock", "the other claim has won")
     wait_until(lambda: not hub.get_json("/v1/holds/recall/delivery")["missing_sites"], "the report of the recall")
     if not IS_CONTROL:
         status = device.get_status()
-        check_condition((receipt["status"], receipt["outcome"]) == ("tentative", "applied"), f"the view has {receipt}")
-        check_condition(status["lag_entry_count"] > 0 and "recall" in status["notices"][0], f"the status is {status}")
+        check_condition((receipt["status"], receipt["outcome"]) == ("tentative", "applied"), "the view still lags")
+        check_condition(status["lag_entry_count"] > 0 and "recall" in status["notices"][0], "the status says so")
         line = device.run_command("receipt", receipt["id"], "--wait", "decided", check=False).stdout
-        check_condition("insufficient_stock" in line, f"the command printed {line}")
+        check_condition("insufficient_stock" in line, f"the command prints the decision: {line}")
 
 
 run_packet_scenario(check_lagging_camp)

@@ -178,14 +178,14 @@ fn format_delivery(delivery: &Value) -> Result<String> {
     } else if sites.is_empty() {
         return Ok("Every device has received the hold.\n".to_owned());
     }
-    let columns = [
+    let columns = &[
         "site",
         "received_count",
         "member_count",
         "seconds_since_contact",
         "missing_members",
     ];
-    let mut text = format!("\nNot yet received by:\n{}", format_table(&columns, sites)?);
+    let mut text = format!("\nNot yet received by:\n{}", format_table(columns, sites)?);
     if !hubs.is_empty() {
         text += &format!(
             "These hubs have not answered, so their sites may have it: {}.\n",

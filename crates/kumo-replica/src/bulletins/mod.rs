@@ -19,13 +19,15 @@ use kumo_sync::{
 use kumo_view::{ViewHandle, ViewKind};
 
 use self::{
-    forwarding::Forwarder, publisher::Publisher, store::BulletinStore, subscriber::Subscriber,
+    forwarding::Forwarder, publisher::Publisher, recipients::RecipientRequests,
+    store::BulletinStore, subscriber::Subscriber,
 };
 use crate::{context::Context, snapshots::member_updates::MemberUpdates};
 
 pub(crate) struct BulletinExchange {
     view: ViewHandle,
     pub publisher: Publisher,
+    pub recipient_requests: RecipientRequests,
     subscriber: Subscriber,
     store: BulletinStore,
     forwarder: Forwarder,
@@ -36,6 +38,7 @@ impl BulletinExchange {
         Self {
             view,
             publisher: Publisher::default(),
+            recipient_requests: RecipientRequests::default(),
             subscriber: Subscriber::default(),
             store: BulletinStore::default(),
             forwarder: Forwarder::default(),
@@ -111,6 +114,9 @@ impl BulletinExchange {
             && let Some(reader) = reader.filter(|_| is_readable)
         {
             self.publisher.advance(context, reader, subscriptions);
+        }
+        if let Some(scan) = self.publisher.get_restrictions() {
+            self.recipient_requests.answer_calls(context, scan);
         }
     }
 }

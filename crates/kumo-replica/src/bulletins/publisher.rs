@@ -105,9 +105,9 @@ impl Publisher {
         }
     }
 
-    /// The restrictions of the last round.
-    pub(super) fn get_restrictions(&self) -> Option<&Restrictions> {
-        self.restrictions.as_deref()
+    /// The restrictions of the last round, and the checkpoint count of its view.
+    pub(super) fn get_restrictions(&self) -> Option<(&Restrictions, u64)> {
+        Some((self.restrictions.as_deref()?, self.scanned_count))
     }
 
     pub fn handle_subscription(

@@ -115,7 +115,7 @@ impl Replica {
             Method::TRUST_DISK => answer_trust_request(call.decode(env)?, context),
             Method::QUORUM_ROUTE => self.quorum_route.answer_request(call.decode(env)?, context),
             Method::RECIPIENTS => {
-                (self.bulletins.publisher).answer_recipients_request(call.decode(env)?, context)
+                (self.bulletins.recipient_requests).add_call(call.decode(env)?, context)
             }
             Method::MEMBER_SITES => {
                 (self.fleet).answer_member_sites_request(call.decode(env)?, context)
