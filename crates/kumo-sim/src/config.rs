@@ -214,6 +214,7 @@ impl ClusterConfig {
             debounce_delay: Duration::from_millis(choose(random, &[0, 500])),
             device_delay: Duration::from_secs(choose(random, &[0, 300])),
             retained_entry_count: choose(random, &[0, 10]),
+            retained_bytes: SnapshotConfig::default().retained_bytes,
             reserved_bytes: 0,
             replay_limits: ReplayLimits {
                 margin_bytes: 0,

@@ -26,6 +26,15 @@ const MAX_CACHED_ADOPTION_ROWS: usize = 1024;
 /// Replaying a checkpoint costs about as much as this many small entries, and this many bytes as much as one.
 const CHECKPOINT_REPLAY_COST: u64 = 24;
 const BYTES_PER_REPLAY_COST: usize = 1024;
+/// Large entries cost more than their replay takes, because a device prunes only the history that the store has.
+const EXCESS_BYTES_PER_REPLAY_COST: u64 = 64;
+
+/// The bytes by which `entry_count` entries of `byte_count` bytes in total exceed the ordinary size. Hubs select
+/// snapshot candidates by it, so it must be equal in all releases.
+pub(crate) fn count_excess_bytes(entry_count: usize, byte_count: usize) -> u64 {
+    const ORDINARY_ENTRY_BYTES: usize = 128;
+    byte_count.saturating_sub(entry_count * ORDINARY_ENTRY_BYTES) as u64
+}
 
 /// The prefix of the chain that a confirmed view results from.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -256,6 +265,7 @@ impl ConfirmedView {
             .map(|slice| slice.entries.byte_count())
             .sum();
         self.replay_cost += (outcomes.len() + byte_count / BYTES_PER_REPLAY_COST) as u64
+            + count_excess_bytes(outcomes.len(), byte_count) / EXCESS_BYTES_PER_REPLAY_COST
             + CHECKPOINT_REPLAY_COST * (checkpoint_count - self.point.checkpoint_count);
         self.point.checkpoint_count = checkpoint_count;
         self.point.last_hash = last_hash;

@@ -11,7 +11,7 @@ use kumo_store::{
 use kumo_sync::snapshot::SharedSnapshot;
 use kumo_view::{ConfirmedPoint, RowChunkBuilder, ViewError};
 
-use super::get_count;
+use super::{get_count, pruning::is_pruning_blocked};
 
 use crate::{
     SnapshotConfig,
@@ -181,6 +181,7 @@ impl Builder {
         let is_needed = storage.is_confirmer(&env.key())
             || demand.needs_base
             || unpruned_length >= 2 * view_interval
+            || is_pruning_blocked(storage, catalog, self.config, manifest.checkpoint_count)
             || catalog.is_committed_damaged()
             || demand.is_view_incomplete
             || demand.has_unstored_request;
@@ -213,9 +214,9 @@ impl Builder {
             .list()
             .iter()
             .filter(|candidate| !candidate.is_built && candidate.checkpoint_count() > newest_count);
-        let last = unbuilt
-            .clone()
-            .next_back()
+        // Nodes of release 0.4.0 sign and prune only at the candidates by count, so no other one replaces those.
+        let last = (unbuilt.clone().rfind(|candidate| !candidate.is_size_based))
+            .or(unbuilt.clone().next_back())
             .filter(|_| storage.is_confirmer(&env.key()))?;
         let last_count = last.checkpoint_count();
         let expected_length =

@@ -3,6 +3,7 @@
 //! A checkpoint is a **candidate** if its confirmed length reaches a new multiple of the interval. It is
 //! **major** if it does so for an interval that grows with the view, so that building every major
 //! candidate costs a constant per entry. Under sustained load, only those are built.
+//! Checkpoints with large entries are also candidates [by their size](compute_byte_interval).
 
 use std::{
     sync::{
@@ -30,6 +31,8 @@ const MAJOR_VIEW_INTERVAL_COUNT: u64 = 4;
 const AWAITED_MAJOR_RATIO: u64 = 4;
 /// While a snapshot is urgent, each multiple of this checkpoint count is major too.
 const URGENT_MAJOR_CHECKPOINT_COUNT: u64 = 64;
+/// The average excess bytes of large entries between two candidates. It is about the history of 65,536 small entries.
+const INTERVAL_BYTES: u64 = 2 << 20;
 
 pub(crate) struct Candidates {
     observed: Arc<Observed>,
@@ -48,6 +51,8 @@ pub(crate) struct Candidates {
 pub(crate) struct Candidate {
     pub capture: ConfirmedCapture,
     pub is_major: bool,
+    /// Whether it is a candidate only by its size. Nodes of release 0.4.0 cannot build those.
+    pub is_size_based: bool,
     pub is_built: bool,
     pub captured_at: Duration,
     /// Between 1 and 2. It keeps the devices of one camp from building at the same moment.
@@ -59,22 +64,46 @@ struct Observed {
     interval: AtomicU64,
     /// The confirmed length before the checkpoint that is captured next.
     previous_length: AtomicU64,
+    /// The result of [`compute_byte_interval`] for that checkpoint.
+    byte_interval: AtomicU64,
     /// The checkpoint count of the copy target, or else of the committed snapshot.
     target_count: AtomicU64,
     /// See [`Candidates::set_urgent_count`]. It is `u64::MAX` for `None`.
     urgent_count: AtomicU64,
-    captures: Mutex<Vec<(u64, ConfirmedCapture)>>,
+    captures: Mutex<Vec<ObservedCapture>>,
+}
+
+/// A capture, after the `previous_length` and the `byte_interval` of its checkpoint.
+type ObservedCapture = (u64, u64, ConfirmedCapture);
+
+/// The greatest interval in bytes for which the checkpoint `index` is a candidate.
+///
+/// A running total of bytes would differ on a hub that has restarted or fast-forwarded. This depends only on the
+/// checkpoint: it is selected if its share of the interval exceeds the fractional part of `index + 1` times the golden
+/// ratio. Those parts are evenly spread for every periodic pattern of sizes.
+fn compute_byte_interval(index: u64, excess_bytes: u64) -> u64 {
+    const GOLDEN_RATIO_FRACTION: u64 = 0x9e37_79b9_7f4a_7c15;
+    let fraction = (index + 1).wrapping_mul(GOLDEN_RATIO_FRACTION);
+    u64::try_from((u128::from(excess_bytes) << 64) / u128::from(fraction)).unwrap_or(u64::MAX)
 }
 
 struct Observer(Arc<Observed>);
 
 impl CheckpointObserver for Observer {
-    fn is_capture_due(&self, checkpoint: &Checkpoint, previous_length: u64) -> bool {
+    fn is_capture_due(
+        &self,
+        checkpoint: &Checkpoint,
+        previous_length: u64,
+        excess_bytes: u64,
+    ) -> bool {
+        let byte_interval = compute_byte_interval(checkpoint.index, excess_bytes);
+        (self.0.byte_interval).store(byte_interval, Ordering::Relaxed);
         self.0
             .previous_length
             .store(previous_length, Ordering::Relaxed);
         let interval = self.0.interval.load(Ordering::Relaxed);
         checkpoint.confirmed_length / interval > previous_length / interval
+            || byte_interval >= INTERVAL_BYTES
             || checkpoint.index + 1 >= self.0.urgent_count.load(Ordering::Relaxed)
             || checkpoint.index + 1 == self.0.target_count.load(Ordering::Relaxed)
     }
@@ -86,24 +115,26 @@ impl CheckpointObserver for Observer {
         // else the most major.
         let interval = self.0.interval.load(Ordering::Relaxed);
         let target_count = self.0.target_count.load(Ordering::Relaxed);
-        let get_level = |(previous_length, capture): &(u64, ConfirmedCapture)| {
+        let get_level = |(previous_length, byte_interval, capture): &ObservedCapture| {
             let changed_bits =
                 (previous_length / interval) ^ (capture.point.digest.length / interval);
             (
                 capture.point.checkpoint_count == target_count,
                 changed_bits.checked_ilog2(),
+                *byte_interval,
             )
         };
         if captures.len() == 2 {
             let index = usize::from(get_level(&captures[1]) < get_level(&captures[0]));
             captures.remove(index);
         }
-        captures.push((previous_length, capture));
+        let byte_interval = self.0.byte_interval.load(Ordering::Relaxed);
+        captures.push((previous_length, byte_interval, capture));
     }
 }
 
 impl Observed {
-    fn lock_captures(&self) -> std::sync::MutexGuard<'_, Vec<(u64, ConfirmedCapture)>> {
+    fn lock_captures(&self) -> std::sync::MutexGuard<'_, Vec<ObservedCapture>> {
         self.captures
             .lock()
             .unwrap_or_else(std::sync::PoisonError::into_inner)
@@ -125,6 +156,7 @@ impl Candidates {
         let observed = Arc::new(Observed {
             interval: interval.into(),
             previous_length: AtomicU64::new(0),
+            byte_interval: AtomicU64::new(0),
             target_count: AtomicU64::new(0),
             urgent_count: AtomicU64::new(u64::MAX),
             captures: Mutex::default(),
@@ -286,10 +318,13 @@ impl Candidates {
         let last = list.last().map(Candidate::checkpoint_count);
         let last_major = list.iter().rfind(|candidate| candidate.is_major);
         let last_major = last_major.map(Candidate::checkpoint_count);
+        let last_count_based = list.iter().rfind(|candidate| !candidate.is_size_based);
+        let last_count_based = last_count_based.map(Candidate::checkpoint_count);
         let is_needed = |candidate: &Candidate| {
             let count = candidate.checkpoint_count();
             Some(count) == target_count
-                || (count > newest_count && [last, last_major].contains(&Some(count)))
+                || (count > newest_count
+                    && [last, last_major, last_count_based].contains(&Some(count)))
         };
         list.extract_if(.., |candidate| !is_needed(candidate))
             .collect()
@@ -305,8 +340,13 @@ impl Candidates {
     ) {
         let major_interval = self.get_major_interval(catalog.row_count())
             / if is_awaited { AWAITED_MAJOR_RATIO } else { 1 };
+        let view_bytes = catalog.newest().map_or(0, |newest| newest.byte_count);
+        let major_bytes = MAJOR_VIEW_INTERVAL_COUNT
+            * (view_bytes.clamp(MIN_VIEW_INTERVAL_COUNT * INTERVAL_BYTES, 1 << 60))
+                .next_power_of_two();
+        let interval = self.observed.interval.load(Ordering::Relaxed);
         let captures = std::mem::take(&mut *self.observed.lock_captures());
-        for (previous_length, capture) in captures {
+        for (previous_length, byte_interval, capture) in captures {
             self.list
                 .retain(|other| other.checkpoint_count() < capture.point.checkpoint_count);
             let count = capture.point.checkpoint_count;
@@ -314,7 +354,11 @@ impl Candidates {
             self.list.push(Candidate {
                 is_major: (is_urgent && count.is_multiple_of(URGENT_MAJOR_CHECKPOINT_COUNT))
                     || capture.point.digest.length / major_interval
-                        > previous_length / major_interval,
+                        > previous_length / major_interval
+                    || byte_interval >= major_bytes,
+                is_size_based: byte_interval >= INTERVAL_BYTES
+                    && !is_urgent
+                    && capture.point.digest.length / interval == previous_length / interval,
                 capture,
                 is_built: false,
                 captured_at: env.now(),
@@ -347,5 +391,34 @@ impl Candidates {
         self.diverged_count = Some(checkpoint_count);
         self.needs_repair = true;
         self.list.clear();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn candidates_are_a_few_byte_intervals_apart_for_periodic_sizes() {
+        for (period, excess_bytes) in [
+            (1, 500),
+            (1, 45_000),
+            (2, 45_000),
+            (10, 65_000),
+            (64, 900_000),
+        ] {
+            let mut gap_bytes = 0;
+            for index in (0..100_000).map(|step| step * period) {
+                gap_bytes += excess_bytes;
+                assert!(
+                    gap_bytes <= 8 * INTERVAL_BYTES,
+                    "period {period}, index {index}"
+                );
+                if compute_byte_interval(index, excess_bytes) >= INTERVAL_BYTES {
+                    gap_bytes = 0;
+                }
+            }
+        }
+        assert!((0..1000).all(|index| compute_byte_interval(index, 0) == 0));
     }
 }

@@ -78,6 +78,8 @@ pub struct SnapshotConfig {
     pub device_delay: Duration,
     /// The number of confirmed entries whose history a device keeps.
     pub retained_entry_count: u64,
+    /// A device keeps fewer of them if their history exceeds this size, apart from the checkpoints' headers.
+    pub retained_bytes: u64,
     /// When a peer is told to fast-forward.
     pub replay_limits: ReplayLimits,
     /// Chunks and their installation leave as much disk space free for local writes as the chunks take, up to this.
@@ -91,6 +93,7 @@ impl Default for SnapshotConfig {
             debounce_delay: Duration::from_secs(1),
             device_delay: Duration::from_secs(300),
             retained_entry_count: RETAINED_ENTRY_COUNT,
+            retained_bytes: 32 << 20,
             reserved_bytes: 4 << 20,
             replay_limits: ReplayLimits {
                 margin_bytes: 512 << 10,

@@ -32,6 +32,8 @@ pub(crate) struct Pruning {
     pruned_length: u64,
     /// The checkpoints in the view's store when history was last pruned.
     pruned_flushed_count: u64,
+    /// The checkpoint index before which history was last pruned for its size.
+    pruned_index: u64,
 }
 
 impl Pruning {
@@ -94,13 +96,18 @@ impl Pruning {
             .min(view_length.unwrap_or(u64::MAX)))
         .saturating_sub(config.retained_entry_count);
         let position = position.min(snapshot.manifest.confirmed_length);
-        if position < config.interval || must_keep_history(context, catalog, chain) {
+        let limit_index = find_byte_limit_index(&context.storage, config).min(get_count(snapshot));
+        if (position < config.interval && limit_index == 0)
+            || must_keep_history(context, catalog, chain)
+        {
             return Ok(());
         }
         let flushed_count = view.get_status().flushed_checkpoint_count;
         let has_advanced = position >= self.pruned_length + config.interval;
         let history = context.storage.history();
-        if !has_advanced && flushed_count == self.pruned_flushed_count
+        if (!has_advanced
+            && flushed_count == self.pruned_flushed_count
+            && limit_index <= self.pruned_index)
             || flushed_count < history.get_first_index()
             || history.durable_checkpoint_count() < get_count(snapshot)
         {
@@ -110,20 +117,46 @@ impl Pruning {
         let index = history
             .find_checkpoint_index(position)?
             .unwrap_or(history.get_first_index());
-        let first_index = index.min(flushed_count).min(get_count(snapshot));
+        let first_index = (index.max(limit_index))
+            .min(flushed_count)
+            .min(get_count(snapshot));
         assert!(
             !context.storage.is_confirmer(&context.env.key()),
             "a confirmer prunes its history"
         );
         let files = context.storage.prune_history(first_index)?;
         context.env.close_removed_files(files);
-        self.pruned_flushed_count = flushed_count;
+        (self.pruned_flushed_count, self.pruned_index) = (flushed_count, limit_index);
         if has_advanced {
             view.prune_outcomes(position, context.env.key());
             self.pruned_length = position;
         }
         forget_pruned_logs(context)
     }
+}
+
+/// The checkpoint index before which the retained entries exceed the retained bytes, or 0 if they do not.
+fn find_byte_limit_index(storage: &ChainStorage, config: SnapshotConfig) -> u64 {
+    let confirmed_length = storage.chain().confirmed_length();
+    (storage.history().find_suffix_start(config.retained_bytes))
+        .filter(|(_, position)| {
+            confirmed_length.saturating_sub(*position) < config.retained_entry_count
+        })
+        .map_or(0, |(index, _)| index)
+}
+
+/// Whether a device needs the snapshot at `checkpoint_count` in order to prune large entries. Their history must exceed
+/// the committed snapshot, so that snapshots cost a constant per byte.
+pub(super) fn is_pruning_blocked(
+    storage: &ChainStorage,
+    catalog: &Catalog,
+    config: SnapshotConfig,
+    checkpoint_count: u64,
+) -> bool {
+    let intact_count = catalog.get_intact_count();
+    find_byte_limit_index(storage, config) > intact_count
+        && (storage.history()).estimate_byte_count(intact_count..checkpoint_count)
+            >= catalog.get_intact().map_or(0, |intact| intact.byte_count)
 }
 
 /// A device gives up damaged checkpoints that its peers have pruned, if a snapshot can replace them.

@@ -24,6 +24,7 @@ mod interrupted_downloads;
 mod known_issues;
 mod known_losses;
 mod large_headers;
+mod large_values;
 mod ledger;
 mod log_gaps;
 mod losing_branches;

@@ -222,6 +222,19 @@ impl HistoryReader {
         byte_counts.sum()
     }
 
+    /// Returns the first checkpoint index and position of the fewest last segments that have `byte_count` bytes, apart
+    /// from their checkpoints' headers and certificates. It reads no file.
+    pub fn find_suffix_start(&self, byte_count: u64) -> Option<(u64, u64)> {
+        const HEADER_BYTES: u64 = 512;
+        let (catalog, mut total_bytes) = (self.catalog.lock(), 0);
+        let first = catalog.segments.iter().rev().find(|info| {
+            let header_bytes = HEADER_BYTES * (info.indexes.end - info.indexes.start);
+            total_bytes += info.byte_count.saturating_sub(header_bytes);
+            total_bytes >= byte_count
+        })?;
+        Some((first.indexes.start, first.positions.start))
+    }
+
     /// Returns the last range of checkpoints from `first_index` on that are absent or known to be
     /// damaged. Fetch its end from a peer, and pass that to
     /// [`Storage::backfill_history`](crate::Storage::backfill_history).

@@ -24,11 +24,17 @@ use crate::{
 
 /// Gets the confirmed view after chosen checkpoints. It runs on the worker's thread, and must not block.
 pub trait CheckpointObserver: Send + Sync + 'static {
-    /// Whether to capture the view after `checkpoint`, which starts at position `previous_length`.
+    /// Whether to capture the view after `checkpoint`, which starts at position `previous_length`. `excess_bytes`
+    /// is by how much its entries exceed 128 bytes each, in total.
     ///
     /// It is called for each checkpoint in order, and again for those that a restart or a failure replays.
     /// Every earlier capture has been delivered.
-    fn is_capture_due(&self, checkpoint: &Checkpoint, previous_length: u64) -> bool;
+    fn is_capture_due(
+        &self,
+        checkpoint: &Checkpoint,
+        previous_length: u64,
+        excess_bytes: u64,
+    ) -> bool;
 
     /// Receives the view after a chosen checkpoint.
     fn handle_capture(&self, capture: ConfirmedCapture);

@@ -9,6 +9,7 @@ use kumo_order::TailSnapshot;
 use super::{Step, ViewWorker};
 use crate::{
     LegacyInput, LegacyRows, OutcomeCode, PREVIEW_RULES_VERSION, Reason, Rows, ViewError,
+    confirmed::count_excess_bytes,
     execution::{ExecutionLimit, OrderedBatch},
     find_legacy_end,
     rows::SWEEP_CURSOR_KEY,
@@ -159,6 +160,7 @@ impl ViewWorker {
         for index in first_index..end {
             let loaded = self.read_ahead.take_checkpoint(&self.shared, index)?;
             let entry_count = loaded.count_entries();
+            let excess_bytes = count_excess_bytes(entry_count, loaded.count_bytes());
             byte_count += loaded.count_bytes();
             let checkpoint = batch.entries.push_checkpoint(loaded, chain)?;
             batch
@@ -170,8 +172,9 @@ impl ViewWorker {
             }
             let previous_length = checkpoint.confirmed_length - entry_count as u64;
             let observer = self.shared.observer.get();
-            batch.is_capture_due = observer
-                .is_some_and(|observer| observer.is_capture_due(&checkpoint, previous_length));
+            batch.is_capture_due = observer.is_some_and(|observer| {
+                observer.is_capture_due(&checkpoint, previous_length, excess_bytes)
+            });
             let transition = Transition::new(chain, index + 1, entry_count as u64);
             batch.transition = (is_sweeping || transition.changes_context).then_some(transition);
             let is_full = batch.transition.is_some()

@@ -36,7 +36,7 @@ struct Subscriber {
 struct Captures(Arc<Mutex<Vec<ConfirmedCapture>>>);
 
 impl CheckpointObserver for Captures {
-    fn is_capture_due(&self, checkpoint: &Checkpoint, _: u64) -> bool {
+    fn is_capture_due(&self, checkpoint: &Checkpoint, _: u64, _: u64) -> bool {
         checkpoint.index.is_multiple_of(3)
     }
 

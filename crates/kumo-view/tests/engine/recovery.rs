@@ -187,7 +187,7 @@ fn newer_rules_stop_applying_and_writing() {
 pub struct CaptureAtIndex(pub u64, pub Arc<Mutex<Option<ConfirmedCapture>>>);
 
 impl CheckpointObserver for CaptureAtIndex {
-    fn is_capture_due(&self, checkpoint: &Checkpoint, _: u64) -> bool {
+    fn is_capture_due(&self, checkpoint: &Checkpoint, _: u64, _: u64) -> bool {
         checkpoint.index == self.0
     }
 
