@@ -84,7 +84,7 @@ fn count_lost_entries(mut input: &[u8]) -> Result<u64, LostChainError> {
             }
             Message::Batch(bytes)
                 if !kumo_replica::is_legacy_page(&bytes)
-                    && !kumo_replica::is_snapshot_manifest(&bytes) =>
+                    && !kumo_replica::is_snapshot_record(&bytes) =>
             {
                 match ChainPosition::decode_batch(&bytes) {
                     Some(position) => reader.add_position(position)?,
@@ -110,7 +110,7 @@ fn count_lost_entries(mut input: &[u8]) -> Result<u64, LostChainError> {
 
 pub(crate) fn generate_lost_chain_bundles() -> Vec<Vec<u8>> {
     let mut network = run_sample_network(DEFAULT_CONFIRMER_COUNT);
-    let bundle = export_bundle(&mut network);
+    let bundle = export_bundle(&mut network, false);
     let mut seeds = Vec::from_iter((0..4).map(|options| [&[options], &bundle[..]].concat()));
     assert!(count_lost_entries(&seeds[0]).unwrap() > 0);
     let position = ChainPosition {

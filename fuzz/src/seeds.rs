@@ -182,7 +182,8 @@ pub fn generate_seeds() -> BTreeMap<&'static str, Vec<Vec<u8>>> {
         (
             "bundle",
             vec![
-                export_bundle(&mut network),
+                export_bundle(&mut network, false),
+                export_bundle(&mut network, true),
                 encode_step(0, &sign_legacy_page(&network)),
             ],
         ),
@@ -397,10 +398,11 @@ fn encode_branch_query() -> bytes::Bytes {
     request.into_message().encode()
 }
 
-pub(crate) fn export_bundle(network: &mut Network) -> Vec<u8> {
+pub(crate) fn export_bundle(network: &mut Network, starts_at_view: bool) -> Vec<u8> {
     let request = Request::ExportRecords {
         cursor: None,
         first_checkpoint: None,
+        starts_at_view,
     };
     let Some(Ok(Reply::Records { records, .. })) = network.send_request(0, request) else {
         panic!("the sample network exports no bundle");

@@ -25,6 +25,9 @@ const BUFFER_BYTES: usize = 256 << 10;
 pub struct ExportQuery {
     /// The index of the first checkpoint: the receiver's `checkpoint_count`. The default is all that the node has.
     from_checkpoint: Option<u64>,
+    /// Whether the node's snapshot replaces the history before it. Such a bundle starts any device, and is no backup.
+    #[serde(default)]
+    view: bool,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -43,6 +46,15 @@ pub async fn export_bundle(
     State(state): State<ApiState>,
     parameters: Parameters<ExportQuery>,
 ) -> ApiResult {
+    let ExportQuery {
+        from_checkpoint,
+        view,
+    } = parameters.route;
+    if view && from_checkpoint.is_some() {
+        return Err(ApiError::bad_request(
+            "`view` and `from_checkpoint` exclude each other",
+        ));
+    }
     let lengths = state
         .node
         .read_stored_view(ViewKind::Latest)
@@ -51,10 +63,10 @@ pub async fn export_bundle(
         .unwrap_or_default();
     let (writer, reader) = tokio::io::duplex(BUFFER_BYTES);
     let export = tokio::spawn(async move {
-        state
-            .node
-            .export_bundle(parameters.route.from_checkpoint, writer)
-            .await
+        match view {
+            true => state.node.export_view_bundle(writer).await,
+            false => state.node.export_bundle(from_checkpoint, writer).await,
+        }
     });
     let mut chunks = ReaderStream::with_capacity(reader, BUFFER_BYTES);
     let Some(first_chunk) = chunks.next().await else {

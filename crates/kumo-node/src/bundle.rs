@@ -24,6 +24,7 @@ use crate::{Node, NodeError, RequestError};
 const MAGIC: [u8; 8] = *b"KUMOBNDL";
 const FORMAT_VERSION: u8 = 1;
 const BACKFILL_RETRY_DELAY: Duration = Duration::from_millis(10);
+const VIEW_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// A bundle could not be written or read.
 #[derive(Debug, thiserror::Error)]
@@ -88,10 +89,29 @@ impl From<io::Error> for BundleError {
 
 impl Node {
     /// Writes the node's unconfirmed entries, and its checkpoints from `first_checkpoint` on (by
-    /// default, all that it has). Returns the number of records. The output is not encrypted.
+    /// default, all that it has). A device that has pruned its history then adds its view. Returns the
+    /// number of records. The output is not encrypted.
     pub async fn export_bundle(
         &self,
         first_checkpoint: Option<u64>,
+        output: impl AsyncWrite + Unpin,
+    ) -> Result<u64, BundleError> {
+        self.write_bundle(first_checkpoint, false, output).await
+    }
+
+    /// Like [`export_bundle`](Self::export_bundle), but the node's stored snapshot replaces the history before it. Such
+    /// a bundle starts any device, and is no backup.
+    pub async fn export_view_bundle(
+        &self,
+        output: impl AsyncWrite + Unpin,
+    ) -> Result<u64, BundleError> {
+        self.write_bundle(None, true, output).await
+    }
+
+    async fn write_bundle(
+        &self,
+        first_checkpoint: Option<u64>,
+        starts_at_view: bool,
         mut output: impl AsyncWrite + Unpin,
     ) -> Result<u64, BundleError> {
         let mut header = Some(encode_header(self.database()));
@@ -102,6 +122,7 @@ impl Node {
             let request = Request::ExportRecords {
                 cursor: cursor.take(),
                 first_checkpoint,
+                starts_at_view,
             };
             let reply = self.send_request(request).await?;
             let Reply::Records { mut records, next } = reply else {
@@ -181,9 +202,15 @@ impl Node {
                 continue;
             }
             let record = Bytes::from(record);
-            let result = self
-                .send_request(Request::ImportRecord(record.clone()))
-                .await;
+            let result = loop {
+                match self
+                    .send_request(Request::ImportRecord(record.clone()))
+                    .await
+                {
+                    Ok(Reply::ViewPending) => tokio::time::sleep(VIEW_POLL_INTERVAL).await,
+                    result => break result,
+                }
+            };
             // The bundle's own history may decide whether the entries of a retired log are confirmed.
             let must_defer = match &result {
                 Err(NodeError::Request(RequestError::UnknownLog(_))) => true,

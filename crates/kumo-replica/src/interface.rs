@@ -220,8 +220,11 @@ pub enum Request {
     ExportRecords {
         /// The `next` of the previous reply, or `None` to begin.
         cursor: Option<ExportCursor>,
-        /// The index of the first checkpoint to export. The default is the first one stored.
+        /// The index of the first checkpoint to export. The default is the first one stored, and unless that is 0, the
+        /// bundle then has a view.
         first_checkpoint: Option<u64>,
+        /// Whether the stored snapshot replaces the history before it, if there is one.
+        starts_at_view: bool,
     },
     /// Reports an attempt to import a file, which may be no bundle. On a node that has lost data or has no view, it acts
     /// as [`Request::BeginImport`].
@@ -333,6 +336,8 @@ pub enum Reply {
         /// Whether some of them are not stored yet, so that [`Request::BackfillRecord`] must follow.
         needs_backfill: bool,
     },
+    /// The view of a bundle is being installed. Repeat the [`Request::ImportRecord`] after a moment.
+    ViewPending,
     /// The number of further confirmers that must approve.
     MissingApprovals(usize),
     /// A member's query, for this confirmer to answer.

@@ -53,7 +53,7 @@ pub use membership::signed_revocation::find_confirmed_hash;
 pub use replica::Replica;
 pub use replica::hub_route::HubRoute;
 pub use replica::status::{ConfirmerState, PeerStatus, Status};
-pub use replication::bundle::{ExportCursor, encode_batch_record, is_snapshot_manifest};
+pub use replication::bundle::{ExportCursor, encode_batch_record, is_snapshot_record};
 pub use replication::divergence::ChainFault;
 pub use replication::forks::BranchRequest;
 pub use replication::message_jobs::MessageJob;

@@ -30,6 +30,9 @@ pub enum BundleCommand {
         /// Leave out earlier checkpoints: pass the number that `kumo status` shows on the receiver.
         #[arg(long, value_name = "INDEX")]
         from_checkpoint: Option<u64>,
+        /// Write the view instead of the history before it. Such a bundle starts any device, and is no backup.
+        #[arg(long, conflicts_with = "from_checkpoint")]
+        view: bool,
     },
     /// Verify a bundle and save what the node lacks. Importing one twice is harmless.
     Import {
@@ -47,15 +50,17 @@ pub async fn run_bundle_command(
         BundleCommand::Export {
             file,
             from_checkpoint,
+            view,
         } => {
             let shutdown_request = kumo_platform::listen_for_shutdown()?;
             let export = async {
                 match (file.is_dir(), from_checkpoint) {
+                    (true, _) if view => Err(anyhow!("--view needs a file, not a directory")),
                     (true, None) => increments::export_increment(client, &file).await,
                     (true, Some(_)) => {
                         Err(anyhow!("--from-checkpoint needs a file, not a directory"))
                     }
-                    (false, _) => (export_bundle(client, &file, from_checkpoint).await)
+                    (false, _) => (export_bundle(client, &file, from_checkpoint, view).await)
                         .map(|byte_count| (file.clone(), byte_count)),
                 }
             };
@@ -102,10 +107,15 @@ pub async fn run_bundle_command(
 
 /// Returns the file's size once it is durable, so that the medium can be unplugged. A failure leaves
 /// an earlier file at `path` unchanged.
-async fn export_bundle(client: &Client, path: &Path, from_checkpoint: Option<u64>) -> Result<u64> {
+async fn export_bundle(
+    client: &Client,
+    path: &Path,
+    from_checkpoint: Option<u64>,
+    has_view: bool,
+) -> Result<u64> {
     let path = std::path::absolute(path)?;
     let directory = path.parent().context("the path has no file name")?;
-    let file = download_bundle(client, directory, from_checkpoint).await?;
+    let file = download_bundle(client, directory, from_checkpoint, has_view).await?;
     check_replacement(&path, file.path(), from_checkpoint).await?;
     let byte_count = file.persist(&path)?.metadata()?.len();
     kumo_platform::sync_directory(directory)?;
@@ -155,7 +165,7 @@ async fn check_replacement(
     );
     anyhow::ensure!(
         has_all_history || !had_all_history || from_checkpoint > Some(0),
-        "the bundle in this file has all history, which the node has pruned; export on a hub, or to another file"
+        "the bundle in this file has all history, which the node has pruned or --view omits; export on a hub, or to another file"
     );
     Ok(())
 }
@@ -193,11 +203,13 @@ async fn download_bundle(
     client: &Client,
     directory: &Path,
     from_checkpoint: Option<u64>,
+    has_view: bool,
 ) -> Result<NamedTempFile> {
     let mut file = create_partial_file(directory)?;
     let request = client
         .build_request(Method::GET, "/v1/bundle")
-        .query(&[("from_checkpoint", from_checkpoint)]);
+        .query(&[("from_checkpoint", from_checkpoint)])
+        .query(&[("view", has_view.then_some(true))]);
     let mut response = client.send_request(request).await?;
     let progress = create_progress_bar("bytes", None);
     while let Some(chunk) = client

@@ -13,7 +13,7 @@ use kumo_chain::{ChainState, Genesis, LogState};
 use kumo_log::{DecodeError, Hash, Head, LogId, Payload, PublicKey, Slice, batch::Batch, pack};
 use kumo_order::recovery::{ChainPosition, LostChainError, SharedPrefixFinder};
 use kumo_replica::{
-    Reply, Request, copy_idempotency_records, is_legacy_page, is_snapshot_manifest,
+    Reply, Request, copy_idempotency_records, is_legacy_page, is_snapshot_record,
     record_chain_choice,
 };
 use kumo_sync::replication::{
@@ -436,6 +436,7 @@ async fn read_exported_position(node: &Node) -> Result<Option<ChainPosition>, Re
         let request = Request::ExportRecords {
             cursor,
             first_checkpoint,
+            starts_at_view: false,
         };
         let (records, next) = match node.send_request(request).await {
             Ok(Reply::Records { records, next }) => (records, next),
@@ -685,7 +686,7 @@ pub fn decode_slices(
         Message::Batch(bytes)
             if ChainPosition::decode_batch(&bytes).is_none()
                 && !is_legacy_page(&bytes)
-                && !is_snapshot_manifest(&bytes) =>
+                && !is_snapshot_record(&bytes) =>
         {
             let (_, runs) = Batch::decode(bytes)?.into_parts();
             writers.extend(runs.iter().map(|run| (run.slice.log, run.header.writer)));

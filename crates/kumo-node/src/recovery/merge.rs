@@ -7,7 +7,7 @@ use kumo_log::batch::Batch;
 use kumo_order::recovery::{
     ChainPosition, ChosenHistory, LostChainError, LostChainReader, LostEntries,
 };
-use kumo_replica::{OperatorRequest, Request, is_legacy_page, is_snapshot_manifest};
+use kumo_replica::{OperatorRequest, Request, is_legacy_page, is_snapshot_record};
 use kumo_sync::replication::Message;
 use kumo_view::ViewKind;
 use tokio::io::{AsyncRead, AsyncSeekExt, BufReader};
@@ -146,7 +146,7 @@ impl Node {
                     }
                 }
                 Message::Batch(bytes) if is_legacy_page(&bytes) => legacy_pages.push(record),
-                Message::Batch(bytes) if is_snapshot_manifest(&bytes) => {}
+                Message::Batch(bytes) if is_snapshot_record(&bytes) => {}
                 Message::Batch(bytes) => {
                     if let Some(decoded) = ChainPosition::decode_batch(&bytes) {
                         position = Some(decoded);

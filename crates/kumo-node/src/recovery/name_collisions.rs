@@ -6,7 +6,7 @@ use kumo_chain::{ChainState, Change, Checkpoint, MembershipEntry, Role, iter_eff
 use kumo_log::batch::Batch;
 use kumo_log::{EntryId, Payload, PublicKey, Slice, pack};
 use kumo_order::recovery::{ChainPosition, LostChainError, append_key_suffix};
-use kumo_replica::{is_legacy_page, is_snapshot_manifest};
+use kumo_replica::{is_legacy_page, is_snapshot_record};
 use kumo_sync::replication::Message;
 use kumo_view::{Application, ViewKind, ViewReader};
 use tokio::io::AsyncRead;
@@ -47,7 +47,7 @@ impl NameUses {
             }
             Message::Batch(bytes)
                 if !is_legacy_page(&bytes)
-                    && !is_snapshot_manifest(&bytes)
+                    && !is_snapshot_record(&bytes)
                     && ChainPosition::decode_batch(&bytes).is_none() =>
             {
                 for run in Batch::decode(bytes)?.runs() {

@@ -18,9 +18,10 @@ use crate::{
     membership::ChangeRequest,
     replication::{
         bundle::{
-            BundleRecord, check_export, export_records,
+            BundleRecord, ExportStart, check_export, export_records,
             import::{backfill_record, finish_import, import_record, store_required_count},
             to_invalid_record,
+            view::ViewRecord,
         },
         missing_logs::EntrySources,
     },
@@ -120,6 +121,7 @@ impl Replica {
             }
             Request::BeginImport => {
                 self.readiness.begin_import();
+                self.snapshots.begin_import();
                 store_required_count(context, self.readiness.find_required_count());
                 Reply::Done
             }
@@ -234,23 +236,21 @@ impl Replica {
             }
             Request::ExportRecords {
                 cursor,
-                mut first_checkpoint,
+                first_checkpoint,
+                starts_at_view,
             } => {
-                if cursor.is_none() && !self.is_observer {
-                    let has_final_rows = self.snapshots.migration.has_final_rows(context);
-                    first_checkpoint =
-                        check_export(context, &self.readiness, has_final_rows, first_checkpoint)?;
-                }
-                let legacy_pages = cursor
-                    .is_none()
-                    .then(|| self.snapshots.migration.export_pages(context));
+                let start = match cursor {
+                    Some(_) => ExportStart::default(),
+                    None => self.start_export(first_checkpoint, starts_at_view)?,
+                };
+                let context = &mut self.context;
                 return export_records(
                     &mut context.storage,
                     self.replicator.exchange(),
                     &context.env.key(),
                     cursor,
-                    first_checkpoint,
-                    legacy_pages.unwrap_or_default(),
+                    start,
+                    |hash| self.snapshots.read_exported_chunk(hash),
                 )
                 .map(Some);
             }
@@ -280,11 +280,40 @@ impl Replica {
         Ok(None)
     }
 
+    /// Checks that the node can export a bundle, and selects what that starts with.
+    fn start_export(
+        &mut self,
+        mut first_checkpoint: Option<u64>,
+        starts_at_view: bool,
+    ) -> Result<ExportStart, RequestError> {
+        let context = &self.context;
+        let snapshot = (first_checkpoint.is_none())
+            .then(|| self.snapshots.pin_snapshot())
+            .flatten();
+        if let Some(snapshot) = snapshot.as_ref().filter(|_| starts_at_view) {
+            first_checkpoint = Some(snapshot.manifest.checkpoint_count);
+        }
+        if !self.is_observer {
+            let has_final_rows = self.snapshots.migration.has_final_rows(context);
+            first_checkpoint =
+                check_export(context, &self.readiness, has_final_rows, first_checkpoint)?;
+        }
+        Ok(ExportStart {
+            first_checkpoint,
+            legacy_pages: self.snapshots.migration.export_pages(context),
+            snapshot,
+        })
+    }
+
     /// Routes one record of a bundle as it would a peer's message.
     fn import_record(&mut self, record: &[u8]) -> Result<Reply, RequestError> {
         let record =
             BundleRecord::decode(record, self.context.env.database(), self.get_memory_limit())?;
-        let reply = import_record(
+        let record = match record {
+            BundleRecord::View(record) => return self.import_view_record(record),
+            record => record,
+        };
+        let mut reply = import_record(
             &mut self.context,
             (&mut self.replicator, &mut self.readiness),
             |env, page| {
@@ -295,8 +324,33 @@ impl Replica {
             },
             record,
         )?;
+        if let Reply::Imported {
+            checkpoint_count,
+            needs_backfill,
+        } = &mut reply
+        {
+            *needs_backfill &=
+                !(self.snapshots).is_replaced_by_view(&self.context, *checkpoint_count);
+        }
         // The reply must also wait for the fork evidence that the events store.
         self.route_events();
+        Ok(reply)
+    }
+
+    fn import_view_record(&mut self, record: ViewRecord) -> Result<Reply, RequestError> {
+        if !self.context.storage.has_chain() {
+            return Err(to_invalid_record(kumo_store::StoreError::NoGenesis));
+        }
+        let reply = self
+            .snapshots
+            .import_view_record(&mut self.context, record)?;
+        if let Reply::Imported {
+            checkpoint_count: count @ 1..,
+            ..
+        } = reply
+        {
+            self.readiness.record_imported_checkpoints(count);
+        }
         Ok(reply)
     }
 }

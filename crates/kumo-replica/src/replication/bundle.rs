@@ -2,6 +2,7 @@
 
 pub(crate) mod history;
 pub(crate) mod import;
+pub(crate) mod view;
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -11,7 +12,7 @@ use std::{
 use bytes::Bytes;
 use kumo_chain::{Genesis, Role};
 use kumo_log::{
-    DatabaseId, EntryId, LogId, PublicKey,
+    DatabaseId, EntryId, Hash, LogId, PublicKey,
     batch::{Batch, split_runs},
     codec,
 };
@@ -22,9 +23,12 @@ use kumo_sync::replication::{
 };
 use kumo_sync::snapshot::SharedSnapshot;
 
+use self::view::{PinnedSnapshot, VIEW_PREFIX, ViewCursor, ViewRecord};
 use crate::{
     Reply, RequestError,
-    context::{Context, records::RecordKind, storage::ChainStorage},
+    context::{
+        Context, environment::Environment, event::Event, records::RecordKind, storage::ChainStorage,
+    },
     local_log::{readiness::Readiness, written_chain::find_lost_position},
     replication::checkpoint_supply::{MESSAGE_BYTES, read_checkpoint_items},
 };
@@ -38,9 +42,9 @@ const PAGE_BYTES: usize = 1 << 20;
 /// Starts a batch without runs that has a certified snapshot's manifest, in version 1. Releases up to 0.3.0 ignore the rest.
 const SNAPSHOT_PREFIX: &[u8] = b"\x01\x00snapshot\x01";
 
-/// Whether the batch record `bytes` of a bundle has a snapshot's manifest instead of entries.
-pub fn is_snapshot_manifest(bytes: &[u8]) -> bool {
-    bytes.starts_with(SNAPSHOT_PREFIX)
+/// Whether the batch record `bytes` of a bundle has a snapshot's manifest or a part of a view, instead of entries.
+pub fn is_snapshot_record(bytes: &[u8]) -> bool {
+    bytes.starts_with(SNAPSHOT_PREFIX) || bytes.starts_with(VIEW_PREFIX)
 }
 
 /// The progress of an export.
@@ -48,6 +52,8 @@ pub fn is_snapshot_manifest(bytes: &[u8]) -> bool {
 pub struct ExportCursor {
     /// The pages of the legacy rows, which precede the checkpoints.
     legacy_pages: VecDeque<Bytes>,
+    /// The view for an importer whose chain does not reach the first checkpoint.
+    view: Option<ViewCursor>,
     next_index: u64,
     /// Follows the checkpoints, if they do not identify the chain of the unconfirmed entries.
     position: Option<Bytes>,
@@ -66,6 +72,7 @@ pub(crate) enum BundleRecord {
     Position((ChainPosition, Vec<(u64, kumo_chain::LogUpdate)>)),
     LegacyPage(Bytes),
     Snapshot(SharedSnapshot),
+    View(ViewRecord),
     Batch(Bytes),
 }
 
@@ -89,7 +96,12 @@ impl BundleRecord {
             Message::Batch(bytes) if kumo_view::legacy_pages::is_legacy_page(&bytes) => {
                 Ok(Self::LegacyPage(bytes))
             }
-            Message::Batch(bytes) if is_snapshot_manifest(&bytes) => {
+            Message::Batch(bytes) if bytes.starts_with(VIEW_PREFIX) => {
+                codec::decode_within("view record", &bytes[VIEW_PREFIX.len()..], limit)
+                    .map(Self::View)
+                    .map_err(to_invalid_record)
+            }
+            Message::Batch(bytes) if is_snapshot_record(&bytes) => {
                 codec::decode_within("snapshot", &bytes[SNAPSHOT_PREFIX.len()..], limit)
                     .map(Self::Snapshot)
                     .map_err(to_invalid_record)
@@ -153,13 +165,22 @@ pub(crate) fn check_export(
     }
 }
 
+/// What the first page of an export is made from.
+#[derive(Default)]
+pub(crate) struct ExportStart {
+    pub first_checkpoint: Option<u64>,
+    pub legacy_pages: Vec<Bytes>,
+    /// The stored snapshot, if the importer's chain is unknown.
+    pub snapshot: Option<PinnedSnapshot>,
+}
+
 pub(crate) fn export_records(
     storage: &mut ChainStorage,
     exchange: &EntryExchange,
     key: &PublicKey,
     cursor: Option<ExportCursor>,
-    first_checkpoint: Option<u64>,
-    legacy_pages: Vec<Bytes>,
+    start: ExportStart,
+    mut read_chunk: impl FnMut(Hash) -> Option<Bytes>,
 ) -> Result<Reply, RequestError> {
     let chain = storage.chain().clone();
     let mut records = Vec::new();
@@ -178,14 +199,20 @@ pub(crate) fn export_records(
             .encode_batch(&history::list_log_ends(&chain))
         });
         let snapshot = SnapshotStore::new(storage.file_system().clone()).read_committed();
+        let next_index =
+            (start.first_checkpoint.unwrap_or(first_stored)).min(last_index.unwrap_or(count));
+        let view_snapshot = start.snapshot.filter(|snapshot| {
+            next_index > 0 && (next_index..=count).contains(&snapshot.manifest.checkpoint_count)
+        });
         ExportCursor {
+            view: view_snapshot.map(|snapshot| ViewCursor::new(snapshot, next_index)),
             snapshot: (snapshot.ok().flatten())
                 .map(|snapshot| [SNAPSHOT_PREFIX, &codec::encode(&snapshot)].concat().into()),
-            legacy_pages: legacy_pages.into(),
+            legacy_pages: start.legacy_pages.into(),
             position: find_lost_position(storage, key)
                 .map(|lost| lost.encode_batch(&[]))
                 .or(position),
-            next_index: (first_checkpoint.unwrap_or(first_stored)).min(last_index.unwrap_or(count)),
+            next_index,
             pending: None,
             withheld: None,
         }
@@ -193,11 +220,19 @@ pub(crate) fn export_records(
     while records.iter().map(Bytes::len).sum::<usize>() < PAGE_BYTES {
         let message = if let Some(page) = cursor.legacy_pages.pop_front() {
             Message::Batch(page)
+        } else if let Some(record) =
+            (cursor.view.as_mut()).and_then(|view| view.encode_next(&mut read_chunk))
+        {
+            Message::Batch(record)
         } else if cursor.next_index < chain.checkpoint_count() {
+            // An importer of the view skips the records before it whole.
+            let view_count =
+                (cursor.view.as_ref()).map(|view| view.snapshot.manifest.checkpoint_count);
+            let end = view_count.filter(|count| *count > cursor.next_index);
             let items = read_checkpoint_items(
                 storage,
                 exchange,
-                cursor.next_index..u64::MAX,
+                cursor.next_index..end.unwrap_or(u64::MAX),
                 None,
                 MESSAGE_BYTES,
             )?;
@@ -285,6 +320,19 @@ pub(crate) fn convert_store_error(error: StoreError) -> RequestError {
         StoreError::Io { .. } | StoreError::Stopped { .. } => error.into(),
         error => to_invalid_record(error),
     }
+}
+
+/// Refuses a record whose `cause` is a takeover with `code` that the operator has not accepted.
+pub(crate) fn refuse_takeover(
+    env: &mut Environment,
+    cause: &dyn std::fmt::Display,
+    code: Hash,
+) -> RequestError {
+    env.emit_event(Event::TakeoverRefused(None, code));
+    to_invalid_record(format!(
+        "{cause}; anyone can forge one, so go on only if this bundle is your own backup, or the administrator \
+         confirms the code: run `kumo recover accept {code} --yes`, restart the node, and import the bundle again"
+    ))
 }
 
 pub(crate) fn to_invalid_record(cause: impl ToString) -> RequestError {

@@ -504,12 +504,11 @@ impl Replicator {
             .map_err(|error| match error {
                 IntakeError::Store(error) => convert_store_error(error),
                 IntakeError::Certificate(kumo_chain::CertificateError::Takeover(_, code)) => {
-                    context.env.emit_event(crate::context::event::Event::TakeoverRefused(None, code));
-                    to_invalid_record(format!(
-                        "{error}; anyone can forge one, so go on only if this bundle is your own backup, or the administrator \
-                         confirms the code: run `kumo recover accept {code} --yes`, restart the node, and import the bundle again"
-                    ))
+                    bundle::refuse_takeover(&mut context.env, &error, code)
                 }
+                IntakeError::Gap { checkpoint_count, .. } => to_invalid_record(format!(
+                    "{error}; export on a hub with --from-checkpoint {checkpoint_count}, or for a device with --view"
+                )),
                 error => to_invalid_record(error),
             })
     }

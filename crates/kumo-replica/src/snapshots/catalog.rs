@@ -41,6 +41,8 @@ pub(crate) struct Catalog {
     /// Whether a job uses the chunk files. At most one does.
     is_job_running: bool,
     retry_at: Duration,
+    /// The failure that set `retry_at`.
+    last_error: String,
     /// Until when an admin may be making this node a confirmer.
     candidacy_end: Duration,
 }
@@ -68,6 +70,7 @@ impl Catalog {
             pending: None,
             is_job_running: false,
             retry_at: Duration::ZERO,
+            last_error: String::new(),
             candidacy_end: Duration::ZERO,
         };
         catalog.list_chunks();
@@ -112,6 +115,10 @@ impl Catalog {
 
     pub fn retry_at(&self) -> Duration {
         self.retry_at
+    }
+
+    pub fn last_error(&self) -> &str {
+        &self.last_error
     }
 
     /// Reserves the chunk files for a job on `pending`, or on a snapshot that is not certified yet.
@@ -292,7 +299,7 @@ impl Catalog {
     /// Delays every step that writes, after one has failed.
     pub fn postpone_snapshots(&mut self, env: &mut Environment, error: &dyn std::fmt::Display) {
         tracing::warn!("a snapshot step failed, and will be retried: {error}");
-        self.retry_at = env.now() + RETRY_DELAY;
+        (self.retry_at, self.last_error) = (env.now() + RETRY_DELAY, error.to_string());
         self.list_chunks();
         env.wake_at(self.retry_at);
     }

@@ -4,6 +4,7 @@
 //! ahead of the chain makes the chain fast-forward, and a view that lacks history is replaced from it.
 
 pub(crate) mod building;
+mod bundle_views;
 pub(crate) mod candidates;
 pub(crate) mod catalog;
 pub(crate) mod certification;
@@ -48,6 +49,7 @@ use crate::{
     rpc::Call,
     snapshots::{
         building::{BuildStep, Builder, Demand, continue_build},
+        bundle_views::BundleViews,
         candidates::Candidates,
         catalog::Catalog,
         certification::Certification,
@@ -147,6 +149,7 @@ pub(crate) struct SnapshotManager {
     installation: Installation,
     outcome_repair: OutcomeRepair,
     pruning: Pruning,
+    bundle_views: BundleViews,
     chain_filter: SnapshotChainFilter,
     pub migration: Migration,
     pub hub_chain_length: HubChainLength,
@@ -171,6 +174,7 @@ impl SnapshotManager {
             installation: Installation::new(view.clone(), storage.history().checkpoint_count()),
             outcome_repair: OutcomeRepair::new(view.clone()),
             pruning: Pruning::default(),
+            bundle_views: BundleViews::default(),
             chain_filter: SnapshotChainFilter::default(),
             migration: Migration::open(storage, view, &catalog),
             hub_chain_length: HubChainLength::default(),
@@ -270,7 +274,10 @@ impl SnapshotManager {
         if self.is_round_due {
             self.installation.advance(
                 context,
-                |context, chain| (self.outcome_repair).delay_installation(context, chain),
+                |context, chain| {
+                    self.outcome_repair.delay_installation(context, chain)
+                        && !self.bundle_views.is_offline_import(context, chain)
+                },
                 &mut self.catalog,
                 &mut self.candidates,
                 &self.downloader,
@@ -294,8 +301,8 @@ impl SnapshotManager {
             demand,
         );
         discard_damaged_history(context, &self.view, history_repair, &self.catalog);
-        if !self.catalog.is_job_running() {
-            let result = self.remove_unused_chunks(&mut context.env);
+        if !self.catalog.is_job_running() && !self.bundle_views.is_exporting() {
+            let result = self.remove_unused_chunks(context);
             if let Err(error) = result.and_then(|()| {
                 self.pruning
                     .prune_history(context, &self.view, &self.catalog, self.config)
@@ -598,11 +605,18 @@ impl SnapshotManager {
         }
     }
 
-    fn remove_unused_chunks(&mut self, env: &mut Environment) -> Result<(), StoreError> {
+    fn remove_unused_chunks(
+        &mut self,
+        Context { storage, env, .. }: &mut Context,
+    ) -> Result<(), StoreError> {
         let read = self
             .installation
             .running_snapshot()
             .into_iter()
+            .chain(
+                self.bundle_views
+                    .get_import_target(storage.checkpoint_count()),
+            )
             .chain(self.uploader.iter_retained());
         let needed = read
             .map(|snapshot| &snapshot.manifest)

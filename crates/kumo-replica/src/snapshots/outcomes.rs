@@ -399,7 +399,7 @@ fn is_complete_candidate(storage: &ChainStorage, catalog: &Catalog, env: &Enviro
     catalog.is_candidate(env) && storage.history().find_missing_range(0).is_none()
 }
 
-fn has_hub_route(storage: &ChainStorage, peers: &Peers) -> bool {
+pub(super) fn has_hub_route(storage: &ChainStorage, peers: &Peers) -> bool {
     peers.local_status().quorum_distance.is_some() || has_confirmer_link(storage, peers)
 }
 

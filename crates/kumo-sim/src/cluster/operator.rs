@@ -26,6 +26,9 @@ pub(crate) enum DiskLoss {
     Detectable { epoch: u64, needs_marker: bool },
 }
 
+const VIEW_IMPORT_TIMEOUT: Duration = Duration::from_secs(60);
+const VIEW_POLL_INTERVAL: Duration = Duration::from_millis(20);
+
 impl Cluster {
     /// Records that `node`, if it is a confirmer, must notice the loss of its data.
     pub(super) fn record_detectable_loss(&mut self, node: NodeId, needs_marker: bool) {
@@ -159,7 +162,7 @@ impl Cluster {
         let had_failed_import = std::mem::replace(&mut process.has_failed_import, true);
         let mut checkpoint_count = 0;
         for (index, record) in records[..record_count].iter().enumerate() {
-            match self.run_command(node, Request::ImportRecord(record.clone()))? {
+            match self.import_record(node, record)? {
                 Ok(Reply::Imported {
                     checkpoint_count: count,
                     ..
@@ -187,6 +190,25 @@ impl Cluster {
         Ok(reply.map(drop))
     }
 
+    /// Imports `record`, and waits for the installation of the view that it ends. A process that stops meanwhile, or
+    /// whose disk stalls, fails the import.
+    fn import_record(
+        &mut self,
+        node: NodeId,
+        record: &Bytes,
+    ) -> Result<Result<Reply, RequestError>, Violation> {
+        let deadline = self.now + VIEW_IMPORT_TIMEOUT;
+        loop {
+            match self.run_command(node, Request::ImportRecord(record.clone()))? {
+                Ok(Reply::ViewPending) => self.run_for(VIEW_POLL_INTERVAL)?,
+                reply => return Ok(reply),
+            }
+            if self.now >= deadline || !self.nodes[node].is_responsive() {
+                return Ok(Err(RequestError::Overloaded));
+            }
+        }
+    }
+
     /// Returns the records of a bundle of the running `node`, or none if the export fails.
     ///
     /// Checkpoints are split after each certificate, so that a short history has several records too.
@@ -196,6 +218,7 @@ impl Cluster {
             let request = Request::ExportRecords {
                 cursor,
                 first_checkpoint: None,
+                starts_at_view: false,
             };
             let Ok(Reply::Records { records, next }) = self.run_command(node, request)? else {
                 return Ok(Vec::new());

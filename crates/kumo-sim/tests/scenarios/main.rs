@@ -4,6 +4,7 @@
 
 mod admission;
 mod bulletins;
+mod bundle_views;
 mod camps;
 mod causal_order;
 mod clone_cycles;

@@ -82,6 +82,7 @@ pub(super) async fn export_increment(client: &Client, directory: &Path) -> Resul
         client,
         directory,
         previous.map(|previous| previous.last_index),
+        false,
     )
     .await?;
     let checkpoints =

@@ -59,6 +59,7 @@ pub(crate) fn import_record(
         BundleRecord::Snapshot(snapshot) => {
             context.env.emit_event(Event::SnapshotImported(snapshot))
         }
+        BundleRecord::View(_) => unreachable!("the snapshots import a view"),
         BundleRecord::LegacyPage(bytes) => import_legacy_page(&context.env, &bytes)?,
     }
     Ok(Reply::Imported {
