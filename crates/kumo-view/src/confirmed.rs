@@ -85,6 +85,8 @@ pub(crate) struct ConfirmedView {
     /// The cost of every batch since the start, in small entries, and that of the flushed batches.
     replay_cost: u64,
     flushed_replay_cost: u64,
+    /// The estimated excess bytes of the values that were deleted since [`Self::take_deleted_bytes`].
+    deleted_bytes: u64,
     /// Its table caches the confirmed values of recently used keys.
     executor: BatchExecutor,
     /// Rows with the current value of every key that the cache lacks. They omit the layers that it has.
@@ -106,6 +108,7 @@ impl ConfirmedView {
             flushed_checkpoint_count: 0,
             replay_cost: 0,
             flushed_replay_cost: 0,
+            deleted_bytes: 0,
             executor: BatchExecutor::new(executor),
             uncached_rows: None,
             changed_ranges: Arc::default(),
@@ -235,9 +238,42 @@ impl ConfirmedView {
     }
 
     pub fn push_changes(&mut self, changes: RowChanges) {
+        self.deleted_bytes += self.estimate_deleted_bytes(&changes.layer);
         self.point.digest.view_hash += changes.hash_change;
         self.changed_ranges.lock().record_changes(&changes.layer);
         self.layers.push(changes.layer);
+    }
+
+    /// Estimates the excess bytes of the values that `layer` deletes, from a sample. It skips the layers of a bulk
+    /// merge, whose entry count soon causes a snapshot anyway.
+    fn estimate_deleted_bytes(&self, layer: &Layer) -> u64 {
+        const MAX_ROW_COUNT: usize = 32_768;
+        const SAMPLE_COUNT: usize = 16;
+        if layer.row_count() > MAX_ROW_COUNT {
+            return 0;
+        }
+        let keys = Vec::from_iter(
+            layer
+                .iter()
+                .filter(|(_, value)| value.is_none())
+                .map(|(key, _)| key),
+        );
+        if keys.is_empty() {
+            return 0;
+        }
+        let (stack, stride) = (self.build_stack(), keys.len().div_ceil(SAMPLE_COUNT));
+        let values = keys
+            .iter()
+            .step_by(stride)
+            .filter_map(|key| stack.get_view_row(key).ok()?);
+        values
+            .map(|value| count_excess_bytes(1, value.len()))
+            .sum::<u64>()
+            * stride as u64
+    }
+
+    pub fn take_deleted_bytes(&mut self) -> u64 {
+        std::mem::take(&mut self.deleted_bytes)
     }
 
     /// Adds rows that are not part of the view.

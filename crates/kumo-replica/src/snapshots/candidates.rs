@@ -33,6 +33,9 @@ const AWAITED_MAJOR_RATIO: u64 = 4;
 const URGENT_MAJOR_CHECKPOINT_COUNT: u64 = 64;
 /// The average excess bytes of large entries between two candidates. It is about the history of 65,536 small entries.
 const INTERVAL_BYTES: u64 = 2 << 20;
+/// Once that many bytes are deleted, at most this many checkpoints are urgent. Hubs measure deletions after batches that
+/// may end at different checkpoints, so they need a range in which to agree.
+const DELETION_CHECKPOINT_COUNT: u64 = 4 * URGENT_MAJOR_CHECKPOINT_COUNT;
 
 pub(crate) struct Candidates {
     observed: Arc<Observed>,
@@ -70,6 +73,10 @@ struct Observed {
     target_count: AtomicU64,
     /// See [`Candidates::set_urgent_count`]. It is `u64::MAX` for `None`.
     urgent_count: AtomicU64,
+    /// The bytes of large values that were deleted since they last reached the interval.
+    deleted_bytes: AtomicU64,
+    /// The checkpoint count at which those last reached the interval, until a snapshot has it. Otherwise `u64::MAX`.
+    deletion_count: AtomicU64,
     captures: Mutex<Vec<ObservedCapture>>,
 }
 
@@ -104,8 +111,19 @@ impl CheckpointObserver for Observer {
         let interval = self.0.interval.load(Ordering::Relaxed);
         checkpoint.confirmed_length / interval > previous_length / interval
             || byte_interval >= INTERVAL_BYTES
+            || self.0.follows_deletion(checkpoint.index + 1)
             || checkpoint.index + 1 >= self.0.urgent_count.load(Ordering::Relaxed)
             || checkpoint.index + 1 == self.0.target_count.load(Ordering::Relaxed)
+    }
+
+    fn is_capture_due_after_deletion(&self, checkpoint_count: u64, deleted_bytes: u64) -> bool {
+        let previous_bytes = (self.0.deleted_bytes).fetch_add(deleted_bytes, Ordering::Relaxed);
+        let is_due = previous_bytes + deleted_bytes >= INTERVAL_BYTES;
+        if is_due {
+            self.0.deleted_bytes.store(0, Ordering::Relaxed);
+            (self.0.deletion_count).store(checkpoint_count, Ordering::Relaxed);
+        }
+        is_due
     }
 
     fn handle_capture(&self, capture: ConfirmedCapture) {
@@ -134,6 +152,11 @@ impl CheckpointObserver for Observer {
 }
 
 impl Observed {
+    fn follows_deletion(&self, checkpoint_count: u64) -> bool {
+        (checkpoint_count.checked_sub(self.deletion_count.load(Ordering::Relaxed)))
+            .is_some_and(|distance| distance < DELETION_CHECKPOINT_COUNT)
+    }
+
     fn lock_captures(&self) -> std::sync::MutexGuard<'_, Vec<ObservedCapture>> {
         self.captures
             .lock()
@@ -159,6 +182,8 @@ impl Candidates {
             byte_interval: AtomicU64::new(0),
             target_count: AtomicU64::new(0),
             urgent_count: AtomicU64::new(u64::MAX),
+            deleted_bytes: AtomicU64::new(0),
+            deletion_count: AtomicU64::new(u64::MAX),
             captures: Mutex::default(),
         });
         view.set_observer(Observer(observed.clone()));
@@ -351,12 +376,14 @@ impl Candidates {
                 .retain(|other| other.checkpoint_count() < capture.point.checkpoint_count);
             let count = capture.point.checkpoint_count;
             let is_urgent = count >= self.observed.urgent_count.load(Ordering::Relaxed);
+            let follows_deletion = self.observed.follows_deletion(count);
             self.list.push(Candidate {
-                is_major: (is_urgent && count.is_multiple_of(URGENT_MAJOR_CHECKPOINT_COUNT))
+                is_major: ((is_urgent || follows_deletion)
+                    && count.is_multiple_of(URGENT_MAJOR_CHECKPOINT_COUNT))
                     || capture.point.digest.length / major_interval
                         > previous_length / major_interval
                     || byte_interval >= major_bytes,
-                is_size_based: byte_interval >= INTERVAL_BYTES
+                is_size_based: (byte_interval >= INTERVAL_BYTES || follows_deletion)
                     && !is_urgent
                     && capture.point.digest.length / interval == previous_length / interval,
                 capture,
@@ -365,6 +392,12 @@ impl Candidates {
                 delay_factor: env.random().random_range(1.0..2.0),
             });
         }
+        let clear_if_certified = |count| (count <= catalog.get_newest_count()).then_some(u64::MAX);
+        let _ = (self.observed.deletion_count).fetch_update(
+            Ordering::Relaxed,
+            Ordering::Relaxed,
+            clear_if_certified,
+        );
         self.select_copy_target(catalog);
         // A view that is replayed from an earlier checkpoint passes the committed snapshot.
         if let Some(target) = self.copy_target.as_ref().or(catalog.get_intact())

@@ -146,7 +146,7 @@ fn find_byte_limit_index(storage: &ChainStorage, config: SnapshotConfig) -> u64 
 }
 
 /// Whether a device needs the snapshot at `checkpoint_count` in order to prune large entries. Their history must exceed
-/// the committed snapshot, so that snapshots cost a constant per byte.
+/// the committed snapshot, so that snapshots cost a constant per byte. Or most of that snapshot must have been deleted.
 pub(super) fn is_pruning_blocked(
     storage: &ChainStorage,
     catalog: &Catalog,
@@ -154,9 +154,14 @@ pub(super) fn is_pruning_blocked(
     checkpoint_count: u64,
 ) -> bool {
     let intact_count = catalog.get_intact_count();
-    find_byte_limit_index(storage, config) > intact_count
-        && (storage.history()).estimate_byte_count(intact_count..checkpoint_count)
-            >= catalog.get_intact().map_or(0, |intact| intact.byte_count)
+    let [intact_bytes, newest_bytes] = [catalog.get_intact(), catalog.newest()]
+        .map(|snapshot| snapshot.map_or(0, |snapshot| snapshot.byte_count));
+    intact_bytes / 2 > newest_bytes.max(config.retained_bytes / 16)
+        || (find_byte_limit_index(storage, config) > intact_count
+            && storage
+                .history()
+                .estimate_byte_count(intact_count..checkpoint_count)
+                >= intact_bytes)
 }
 
 /// A device gives up damaged checkpoints that its peers have pruned, if a snapshot can replace them.

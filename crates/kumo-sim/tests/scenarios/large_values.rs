@@ -58,3 +58,19 @@ fn the_headers_of_small_checkpoints_do_not_count_against_the_retained_bytes() ->
     assert_eq!(history.find_suffix_start(byte_count / 4), None);
     Ok(())
 }
+
+#[test]
+fn deleting_large_values_causes_a_snapshot_without_them() -> TestResult {
+    const KEY_COUNT: u64 = 600;
+    let mut cluster = start_with_byte_limit()?;
+    let puts = Vec::from_iter((0..KEY_COUNT).map(|key| format_large_put(key, key)));
+    let deletes = (0..KEY_COUNT).map(|key| format!(r#"{{"type":"kv.delete","key":"k{key}"}}"#));
+    for operations in [puts, deletes.collect()] {
+        let write = save_operations(&mut cluster, 0, &operations)?;
+        wait_until_confirmed(&mut cluster, write)?;
+        run_seconds(&mut cluster, 5)?;
+        assert!(get_status(&cluster, 1).snapshot_length > 0);
+    }
+    assert!(get_status(&cluster, 1).snapshot_length > KEY_COUNT * 3 / 2);
+    finish_scenario(&mut cluster)
+}

@@ -36,6 +36,12 @@ pub trait CheckpointObserver: Send + Sync + 'static {
         excess_bytes: u64,
     ) -> bool;
 
+    /// Whether to capture the view at `checkpoint_count` after all, because the checkpoints since the last call have
+    /// deleted values of about `deleted_bytes` bytes.
+    fn is_capture_due_after_deletion(&self, _checkpoint_count: u64, _deleted_bytes: u64) -> bool {
+        false
+    }
+
     /// Receives the view after a chosen checkpoint.
     fn handle_capture(&self, capture: ConfirmedCapture);
 }

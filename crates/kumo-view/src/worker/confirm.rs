@@ -237,7 +237,11 @@ impl ViewWorker {
             self.maintenance.record_spill_change();
         }
         self.set_legacy_rows(chain)?;
-        if let Some(observer) = self.shared.observer.get().filter(|_| batch.is_capture_due) {
+        let deleted_bytes = self.confirmed.take_deleted_bytes();
+        if let Some(observer) = self.shared.observer.get()
+            && (observer.is_capture_due_after_deletion(batch.checkpoint_count, deleted_bytes)
+                || batch.is_capture_due)
+        {
             observer.handle_capture(self.confirmed.capture_rows());
         }
         self.enforce_budgets(now)
