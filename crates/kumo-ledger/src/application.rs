@@ -217,7 +217,8 @@ impl Application for Ledger {
     fn get_request_version(&self, rules_version: u32) -> u32 {
         match rules_version {
             ..RULES_VERSION_6 => 1,
-            _ => 2,
+            RULES_VERSION_6 => 2,
+            _ => 3,
         }
     }
 

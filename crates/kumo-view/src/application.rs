@@ -150,6 +150,7 @@ pub trait Application: Send + Sync + 'static {
 
     /// Selects how the engine recognizes retries under `rules_version`, which is part of those rules. Release 0.3.0
     /// implements version 1. Version 2 also finds another body under a client's key, for 4 more bytes per write.
+    /// Version 3 also rejects every operation of a superseded write.
     fn get_request_version(&self, _rules_version: u32) -> u32 {
         1
     }

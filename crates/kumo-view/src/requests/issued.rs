@@ -2,6 +2,8 @@
 //!
 //! From request version 2 on, a block that another log has written never expires, since the series' own log may merge at any later time.
 
+use std::ops::Range;
+
 use kumo_chain::Periods;
 use kumo_log::{PublicKey, codec::write_varint};
 
@@ -12,6 +14,7 @@ use crate::{
 };
 
 /// A block has a sequence number's offset plus this if a write has superseded the key that starts at that number.
+/// From request version 3 on, it has that for each number of the key.
 const SUPERSEDED_OFFSET: u64 = BLOCK_LENGTH;
 /// It has the offset plus this if a late use of that key has counted an operation other than the first.
 const CONTINUED_OFFSET: u64 = 2 * BLOCK_LENGTH;
@@ -75,10 +78,31 @@ impl IssuedRequest {
         (first, slot)
     }
 
-    /// Classifies a write that supersedes the one which starts with this request.
+    /// Returns the slot of each block that has one of the `operation_count - 1` numbers after this one, and their offsets in it.
+    #[cold]
+    fn resolve_later_operations(
+        &self,
+        operation_count: u64,
+        member: &PublicKey,
+        rows: &mut impl Transaction,
+    ) -> Vec<(Slot, Range<u64>)> {
+        let (mut start, end) = (self.sequence + 1, self.sequence + operation_count);
+        let mut blocks = Vec::new();
+        while start < end {
+            let offset = start % BLOCK_LENGTH;
+            let length = (end - start).min(BLOCK_LENGTH - offset);
+            let (_, slot) = Self::new(self.series, start).resolve_first_operation(member, rows);
+            blocks.push((slot, offset..offset + length));
+            start += length;
+        }
+        blocks
+    }
+
+    /// Classifies a write that supersedes the one which starts with this request, and has `operation_count` operations.
     #[cold]
     pub fn classify_superseding_attempt(
         &self,
+        operation_count: u64,
         context: &Context<'_>,
         request_version: u32,
         rows: &mut impl Transaction,
@@ -87,7 +111,17 @@ impl IssuedRequest {
         let block = rows.get(slot);
         if self.has_offset(block, SUPERSEDED_OFFSET) {
             Attempt::First
-        } else if self.is_in_block(block) || self.has_offset(block, CONTINUED_OFFSET) {
+        } else if self.is_in_block(block)
+            || self.has_offset(block, CONTINUED_OFFSET)
+            || (self
+                .resolve_later_operations(operation_count, &context.writer.key, rows)
+                .into_iter())
+            .any(|(slot, offsets)| {
+                let mut block = rows.get(slot).unwrap_or_default();
+                read_integer(&mut block);
+                ranges::contains_any(block, offsets)
+            })
+        {
             Attempt::Conflicting
         } else {
             self.classify_attempt(context, request_version, rows, slot)
@@ -98,15 +132,35 @@ impl IssuedRequest {
     #[cold]
     pub fn record_superseding_use(
         &self,
+        operation_count: u64,
         context: &Context<'_>,
         request_version: u32,
         rows: &mut impl Transaction,
         value: &mut Vec<u8>,
     ) {
-        if self.classify_superseding_attempt(context, request_version, rows) != Attempt::Conflicting
+        if self.classify_superseding_attempt(operation_count, context, request_version, rows)
+            != Attempt::Conflicting
         {
             let (_, slot) = self.resolve_first_operation(&context.writer.key, rows);
+            let is_recorded = self.has_offset(rows.get(slot), SUPERSEDED_OFFSET);
             self.insert_offset(PERMANENT_PERIOD, rows, (slot, SUPERSEDED_OFFSET), value);
+            if is_recorded {
+                return;
+            }
+            for (slot, offsets) in
+                self.resolve_later_operations(operation_count, &context.writer.key, rows)
+            {
+                let mut block = rows.get(slot).unwrap_or_default();
+                read_integer(&mut block);
+                value.clear();
+                write_varint(value, PERMANENT_PERIOD);
+                ranges::insert_range(
+                    block,
+                    offsets.start + SUPERSEDED_OFFSET..offsets.end + SUPERSEDED_OFFSET,
+                    value,
+                );
+                rows.put(slot, value);
+            }
         }
     }
 

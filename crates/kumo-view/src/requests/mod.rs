@@ -249,7 +249,7 @@ impl RequestCheck {
         Some(Self {
             kind,
             request_version,
-            superseded_key: SupersededKey::from_request(request),
+            superseded_key: SupersededKey::from_request(request, request_version),
             slots: [2, 1].map(|offset| Slot(declared_count.wrapping_sub(offset))),
         })
     }
@@ -301,6 +301,7 @@ impl RequestCheck {
                 match (attempt, self.superseded_key) {
                     (Attempt::First | Attempt::Undecidable, Some(key)) => {
                         match (key.to_original()).classify_superseding_attempt(
+                            key.operation_count,
                             context,
                             self.request_version,
                             rows,
@@ -339,6 +340,7 @@ impl RequestCheck {
                 request.record_attempt(is_counted, rows, self.slots, buffer);
                 if let Some(key) = self.superseded_key.filter(|_| is_counted) {
                     (key.to_original()).record_superseding_use(
+                        key.operation_count,
                         context,
                         self.request_version,
                         rows,

@@ -30,18 +30,35 @@ pub(super) fn contains_value(mut set: &[u8], value: u64) -> bool {
     false
 }
 
+pub(super) fn contains_any(mut set: &[u8], values: Range<u64>) -> bool {
+    let mut end = 0;
+    while let Some(range) = read_range(&mut set, end) {
+        if values.start < range.end {
+            return range.start < values.end;
+        }
+        end = range.end;
+    }
+    false
+}
+
 /// Appends the union of `set` and `value` to `output`. Ranges that do not change are copied as bytes.
 #[inline]
 pub(super) fn insert_value(set: &[u8], value: u64, output: &mut Vec<u8>) {
+    insert_range(set, value..value + 1, output)
+}
+
+/// Like [`insert_value`], for all of `values`.
+#[inline(always)]
+pub(super) fn insert_range(set: &[u8], values: Range<u64>, output: &mut Vec<u8>) {
     let (mut rest, mut end, mut kept_length) = (set, 0, 0);
     let mut next = read_range(&mut rest, 0);
-    while let Some(range) = next.take_if(|range| range.end < value) {
+    while let Some(range) = next.take_if(|range| range.end < values.start) {
         (end, kept_length) = (range.end, set.len() - rest.len());
         next = read_range(&mut rest, end);
     }
     output.extend_from_slice(&set[..kept_length]);
-    let mut merged = value..value + 1;
-    while let Some(range) = next.take_if(|range| range.start <= value + 1) {
+    let mut merged = values.clone();
+    while let Some(range) = next.take_if(|range| range.start <= values.end) {
         merged = merged.start.min(range.start)..merged.end.max(range.end);
         next = read_range(&mut rest, range.end);
     }

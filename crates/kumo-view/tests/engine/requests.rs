@@ -226,6 +226,43 @@ fn a_superseded_write_is_rejected_at_any_time() {
 }
 
 #[test]
+fn request_version_3_counts_no_operation_of_a_write_beside_its_superseding_one() {
+    let undecidable = Outcome::Rejected(Reason::RETRY_UNDECIDABLE);
+    let mut world = create_world(3);
+    let checkpoint_count = world.chain().checkpoint_count();
+    let mut first_writer = restart_writer(&mut world, 2, 1);
+    let series = first_writer.head().log.to_series();
+    let supersede = |world: &mut World, first_sequence, observed_count| {
+        let key = SupersededKey::new(series, first_sequence)
+            .with_operation_count(5)
+            .unwrap();
+        let wide = WideTag {
+            tag: 1,
+            key_hash: std::array::from_fn(|index| key.to_key_hash().to_le_bytes()[index]),
+        };
+        let request = wide.to_request(key.encode_index(0), observed_count, false);
+        apply_request(world, 2, request, &[REQUIRE_FIRST])
+    };
+    assert!(supersede(&mut world, 1022, 0).is_applied());
+    for sequence in 1021..1029 {
+        let log = (&mut first_writer, checkpoint_count);
+        let expected = match sequence {
+            1022..1027 => undecidable,
+            _ => Outcome::Applied,
+        };
+        assert_eq!(
+            merge_backlog(&mut world, log, Request::Issued { sequence }),
+            expected,
+            "{sequence}"
+        );
+    }
+    // Only a later operation of this original has counted.
+    let log = (&mut first_writer, checkpoint_count);
+    assert!(merge_backlog(&mut world, log, Request::Issued { sequence: 2049 }).is_applied());
+    assert_eq!(supersede(&mut world, 2046, 1), undecidable);
+}
+
+#[test]
 #[should_panic(expected = "the late retry is not recognized")]
 fn known_issue_a_retry_that_merges_two_periods_after_its_first_attempt_is_no_duplicate() {
     let mut world = create_world(2);

@@ -202,7 +202,9 @@ impl ClientKey {
             wide_tag: is_wide.then(|| {
                 WideTag::from_hashes(&hash_key(&writer.key, &idempotency.key), &request_hash)
             }),
-            superseded_key: decode_superseded_key(&idempotency.key),
+            superseded_key: IssuedKey::decode_superseded(&idempotency.key)
+                .and_then(|key| build_superseded_range(guard, &key))
+                .or(decode_superseded_key(&idempotency.key)),
             request_hash,
             is_short: application.hash_client_fields(&operations[0]).is_some(),
             unknown_count: (guard.count_requests()?)
@@ -222,6 +224,15 @@ fn has_wide_tags(guard: &WriteGuard<'_>) -> bool {
 
 fn decode_superseded_key(key: &Hash) -> Option<SupersededKey> {
     IssuedKey::decode_superseded(key).map(|key| SupersededKey::new(key.series, key.sequences.start))
+}
+
+/// Covers as many operations of `key` as the rules can supersede. Returns `None` if an entry cannot state that many.
+fn build_superseded_range(guard: &WriteGuard<'_>, key: &IssuedKey) -> Option<SupersededKey> {
+    let first = SupersededKey::new(key.series, key.sequences.start);
+    match (guard.application()).get_request_version(guard.writer().rules_version) {
+        ..=2 => Some(first),
+        _ => first.with_operation_count(key.sequences.end - key.sequences.start),
+    }
 }
 
 /// The result starts with the [`WideTag::key_hash`] of `key`.
@@ -278,7 +289,9 @@ fn check_superseded_key(
     if has_earlier_attempt(storage, guard.view(), member, superseding)? {
         return Ok(());
     }
-    if (guard.may_lack_own_writes() || key.precedes_loss(storage))
+    if (guard.may_lack_own_writes()
+        || key.precedes_loss(storage)
+        || build_superseded_range(guard, key).is_none())
         && !is_key_unused(guard, key, next_sequence)
     {
         // This may be the retry of a write that only a peer has, so the original must not be saved either.
