@@ -79,6 +79,7 @@ directory and give it a line here. `scripts/check_links.py` checks that.
 - [Snapshots](views/snapshots.md): catching up without a replay
 - [Sending only the rows that changed](views/snapshot-rows.md)
 - [Installing a snapshot while it downloads](views/snapshot-installation.md)
+- [Counting bytes, and views in bundles](views/bytes-and-bundles.md): snapshots and pruning with large values, and starting a device from a file
 - [Catching up with a large view](views/large-snapshots.md)
 - [Interrupted downloads and full disks](views/interrupted-downloads.md)
 

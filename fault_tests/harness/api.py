@@ -38,7 +38,7 @@ class ApiClient:
     """A subclass sets `name`, `api_port` and `token`. Timeouts are in seconds."""
 
     host = "127.0.0.1"
-    request_timeout = read_timeout = status_timeout = 60
+    request_timeout = read_timeout = status_timeout = 45
 
     def __repr__(self):
         return self.name

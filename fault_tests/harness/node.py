@@ -13,7 +13,7 @@ from fault_tests.harness.proxy import Proxy
 from fault_tests.harness.scenario import CLEANUP, kill_at_exit
 from fault_tests.harness.waiting import wait_until
 
-COMMAND_TIMEOUT_SECONDS = 150
+COMMAND_TIMEOUT_SECONDS = 120
 
 
 def allocate_port(host="127.0.0.1"):

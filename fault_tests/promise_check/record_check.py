@@ -732,10 +732,13 @@ class Checker:
         )
 
     def is_repeated_decision(self, entry):
-        """Whether `entry` equals a rejected decision of its writer, with the counted attempt in place of each duplicate."""
+        """Whether `entry` is the only copy of its writer's rejected decision with the counted attempt for each duplicate."""
         entries = {other["id"]: other for other in self.history}
         original = entries.get(entry["operation"]["note"].rpartition(" ")[2])
         if not original or (original["writer"], original["reason"]) != (entry["writer"], "not_found"):
+            return False
+        notes = [(other.get("operation") or {}).get("note") for other in self.history]
+        if notes.count(entry["operation"]["note"]) > 1:
             return False
 
         def describe_decision(decision):

@@ -76,7 +76,7 @@ class LabelTest(unittest.TestCase):
         self.assertFalse(explain_placeholder(create_wipe(5, 6)))
 
     def test_automatic_repetition_differs_from_its_lost_decision_only_in_the_attempt(self):
-        def is_accepted(target_reason="duplicate", decision_reason="not_found", writer=SECOND_LOG, **changes):
+        def is_accepted(target_reason="duplicate", decision_reason="not_found", writer=SECOND_LOG, count=1, **changes):
             receipt = {"type": "stock.receive", "note": "key/0"}
             decision = {"type": "entry.amend", "id": f"{FIRST_LOG}:1", "quantity": 9}
             repetition = decision | {"id": f"{FIRST_LOG}:0", "note": f"automatic repetition of {SECOND_LOG}:0"}
@@ -85,12 +85,13 @@ class LabelTest(unittest.TestCase):
                 create_entry(FIRST_LOG, 1, receipt, target_reason),
                 create_entry(FIRST_LOG, 2, receipt | {"note": "other-key/0"}),
                 create_entry(SECOND_LOG, 0, decision, decision_reason),
-                create_entry(SECOND_LOG, 1, repetition | changes) | {"writer": writer},
+                *(create_entry(SECOND_LOG, 1 + index, repetition | changes) | {"writer": writer} for index in range(count)),
             ]
             checker = create_checker(history=history)
             return checker.is_automatic(checker.history[-1], {})
 
         self.assertTrue(is_accepted())
+        self.assertFalse(is_accepted(count=2))
         self.assertFalse(is_accepted(target_reason=None))
         self.assertFalse(is_accepted(decision_reason=None))
         self.assertFalse(is_accepted(writer=FIRST_LOG))

@@ -11,10 +11,10 @@ Changes of only a comment, a signature or a struct field are not listed. The rev
 | `storage/bundle_only_device_never_ends_loss` | It made the hub the escrow owner, since the site's device is now the default. Unchanged, it passes on 0.4.0 and fails now: the wiped device cannot issue a new lot without a count. | The original runs with `--owner`, as an open case. The regression is a known issue, and is not fixed. |
 | `floods.rs`: `a_flood_in_batches_of_any_size_…` | It now has snapshots, and its flood fits into the admission window. It passed when the heaviest writer was admitted first. | The new `other_writers_overtake_a_flood_that_waits_for_credit` fails with that defect. A flood whose rows are as large as its entries remains untested on a slow downlink. |
 | The row streams' fixture and fuzz target | An error of the encoder only ended the stream, and the result of `finish_job` was ignored. | Both assertions are back. |
-| `record_check.py`: `is_repeated_decision` | It accepts a new kind of automatic entry, and had no test. It requires a `not_found` original by the same writer, with equal fields and the counted attempt in place of a duplicate. | A test plants six faults beside it. It does not limit the number of repetitions, since a crash can cause a second. |
+| `record_check.py`: `is_repeated_decision` | It accepts a new kind of automatic entry, and had no test. It requires a `not_found` original by the same writer, with equal fields and the counted attempt in place of a duplicate. | It accepts one repetition of each decision, and a test plants seven faults beside it. A kill between a repetition and the deletion of its record can cause a second, which then fails the check. |
 | The escrow model's clock | The planners' clock stood still during the check that connected nodes stop writing, since demands would expire. | It advances in each round in which no write waits for shares. The 200 seeds pass. |
-| The verifier: `verify_history` | It repeats a read after 408, 503, 504 or a transport error, so a needless transient error passes. Every item is still compared, and a lasting error ends in the caller's timeout. | None. A hub that fetches its history after a snapshot may answer 503. |
-| The fault tests' default timeouts | The shortest for a request rose from 45 to 60 s, and for a command from 120 to 150 s. Others fell. The scripts about files no longer use QUIC. | None. No case changed its result through that. |
+| The verifier: `verify_history` | It repeats a read after 408, 503, 504 or a transport error, so a needless transient error passes. Every item is still compared, and a lasting error ends in the caller's timeout. | It repeats no read. Only `kumo bench return`, which is new, waits while a hub answers that it is still restoring outcomes after a snapshot. |
+| The fault tests' default timeouts | The shortest for a request rose from 45 to 60 s, and for a command from 120 to 150 s. Others fell. The scripts about files no longer use QUIC. | The defaults are 45 s and 120 s again, now for every script. |
 
 ## Obsolete by design
 

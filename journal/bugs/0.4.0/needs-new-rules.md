@@ -1,6 +1,6 @@
-# Three open bugs that need new rules or formats
+# Three bugs that need new rules or formats
 
-A model built a prototype for each. The patches are in `experiments/`.
+A model built a prototype for each. The patches of those that are still open are in `experiments/`.
 
 ## The later lines of a superseded write count
 
@@ -9,12 +9,14 @@ After an undetected restore, a `;supersede` write can merge before its original.
 
 | Option | Result |
 | --- | --- |
-| Write the later lines as late uses, which have an index ([patch](../../../experiments/indexed-lines)) | The fault test passes under rules 6. A coded stream grows by 3.2 bytes per line for writes of 3 lines, and by 4.4 for 2,000; the whole upload has 6.4. Packs grow by 0.01. By reading, each such block of numbers never expires. Not adopted: every write of several lines would pay. |
+| Write the later lines as late uses, which have an index | The fault test passes under rules 6. A coded stream grows by 3.2 bytes per line for writes of 3 lines, and by 4.4 for 2,000; the whole upload has 6.4. Packs grow by 0.01. By reading, each such block of numbers never expires. Not adopted: every write of several lines would pay. |
 | Let the superseding write mark each number | Not built. An issued key does not state its number of lines, and each mark takes an entry. |
 | Reverse the later lines automatically | Not built. It covers only movements, and the conflict would still have only the first line. |
 
-**The rule that it needs,** as request version 3: the superseding write marks the original's whole range of numbers, and any line in that range is `retry_undecidable`.
+**The rule, which rules 7 have** as request version 3: the superseding write marks the original's whole range of numbers, and any line in that range is `retry_undecidable`.
 For that, an issued key states its number of lines, and the superseding entry repeats it. Other writes pay nothing.
+The key has 18 spare bits for that count. The entry has 43 for the count and the first number together, so their split is variable. If both do not fit, which takes over
+2^20 earlier numbers in one process, a later process refuses the superseding write as `retry_undecidable`.
 
 ## A long request is confirmed in part
 

@@ -26,7 +26,7 @@ use history::{HistoryChecker, HistoryItem};
 use model::Model;
 pub use saved::{SavedOperations, read_batch};
 
-use crate::client::{Digest, MAX_PAGE_SIZE, NodeClient, repeat_until};
+use crate::client::{ClientError, ClientResult, Digest, MAX_PAGE_SIZE, NodeClient, repeat_until};
 use crate::launcher::Cluster;
 
 const MAX_PAGES_IN_FLIGHT: usize = 8;
@@ -68,6 +68,44 @@ pub async fn verify_history(
     digest: Digest,
     saved: &SavedOperations,
 ) -> anyhow::Result<Verification> {
+    check_history(cluster, sources, digest, saved, false).await
+}
+
+/// Like [`verify_history`], but waits while a hub says that it restores the outcomes that a snapshot has skipped.
+/// Every other failed read is an error.
+pub async fn verify_restored_history(
+    cluster: &Cluster,
+    sources: Range<usize>,
+    digest: Digest,
+    saved: &SavedOperations,
+) -> anyhow::Result<Verification> {
+    check_history(cluster, sources, digest, saved, true).await
+}
+
+/// Sends a request once, or with `awaits_outcomes` until its hub has the outcomes.
+async fn send_history_request<T, F: Future<Output = ClientResult<T>>>(
+    send_request: impl Fn() -> F,
+    awaits_outcomes: bool,
+) -> ClientResult<T> {
+    loop {
+        match send_request().await {
+            Err(ClientError::Refused { message, .. })
+                if awaits_outcomes && message.contains("still restoring the outcomes") =>
+            {
+                sleep(DIGEST_POLL_INTERVAL).await
+            }
+            result => return result,
+        }
+    }
+}
+
+async fn check_history(
+    cluster: &Cluster,
+    sources: Range<usize>,
+    digest: Digest,
+    saved: &SavedOperations,
+    awaits_outcomes: bool,
+) -> anyhow::Result<Verification> {
     let (sender, mut receiver) = mpsc::channel::<Vec<HistoryItem>>(MAX_PAGES_IN_FLIGHT);
     #[derive(serde::Deserialize)]
     struct Checkpoint {
@@ -75,7 +113,7 @@ pub async fn verify_history(
     }
     let client = cluster.get_client(sources.start);
     let list_checkpoints = || client.list_items::<Checkpoint>("/v1/checkpoints");
-    let checkpoints = repeat_until(list_checkpoints, |_| true).await?;
+    let checkpoints = send_history_request(list_checkpoints, awaits_outcomes).await?;
     let lengths = checkpoints
         .iter()
         .map(|checkpoint| checkpoint.confirmed_length)
@@ -96,7 +134,7 @@ pub async fn verify_history(
         }
         checker.finish(digest)
     });
-    stream_history(cluster, sources, length, sender).await?;
+    stream_history(cluster, sources, length, awaits_outcomes, sender).await?;
     check.await?
 }
 
@@ -152,12 +190,18 @@ async fn stream_history(
     cluster: &Cluster,
     sources: Range<usize>,
     length: u64,
+    awaits_outcomes: bool,
     sender: mpsc::Sender<Vec<HistoryItem>>,
 ) -> anyhow::Result<()> {
     let starts = (0..length).step_by(MAX_PAGE_SIZE);
     let mut tasks = starts.zip(sources.cycle()).map(|(start, node)| {
         let end = length.min(start + MAX_PAGE_SIZE as u64);
-        tokio::spawn(fetch_history(cluster.get_client(node).clone(), start, end))
+        tokio::spawn(fetch_history(
+            cluster.get_client(node).clone(),
+            start,
+            end,
+            awaits_outcomes,
+        ))
     });
     let mut in_flight = VecDeque::new();
     loop {
@@ -176,13 +220,13 @@ async fn fetch_history(
     client: NodeClient,
     start: u64,
     end: u64,
+    awaits_outcomes: bool,
 ) -> anyhow::Result<Vec<HistoryItem>> {
     let (mut items, mut position) = (Vec::new(), start);
     while position < end {
         let path = format!("/v1/history?from={position}&limit={}", end - position);
-        // A hub that has caught up from a snapshot may still be fetching its history.
         let fetch_page = || client.fetch_body(client.build_request(Method::GET, &path));
-        let body = repeat_until(fetch_page, |_| true).await?;
+        let body = send_history_request(fetch_page, awaits_outcomes).await?;
         let page = tokio::task::spawn_blocking(move || history::parse_page(&body)).await?;
         let page = page.with_context(|| format!("{path} of {}", client.get_name()))?;
         ensure!(!page.is_empty(), "{path} of {} is empty", client.get_name());

@@ -25,7 +25,7 @@ use crate::launcher::{Cluster, ClusterConfig, ClusterPlan, HostArgs, Placement, 
 use crate::output::{print_result, print_step};
 use crate::records::{append_record, read_records};
 use crate::tasks::run_command;
-use crate::verify::{SavedOperations, compare_digests, verify_history};
+use crate::verify::{SavedOperations, compare_digests, verify_restored_history};
 use crate::workload::{CampLayout, DataKind, StandardWorkload, WorkloadArgs};
 
 /// A period has at least this many entries, so that the fresh writes of a small run do not outdate its backlogs.
@@ -262,7 +262,7 @@ impl Benchmark {
             cluster.stop_nodes(cluster.list_devices());
             print_step("verifying every saved operation and a plain replay");
             let hubs = cluster.list_hubs();
-            let verification = verify_history(cluster, hubs, digest, &self.saved).await?;
+            let verification = verify_restored_history(cluster, hubs, digest, &self.saved).await?;
             recording.reconciled_length = Some(verification.reconciled_length);
             recording.reconciled_row_count = verification.reconciled_line_count;
         }
