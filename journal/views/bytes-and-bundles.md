@@ -24,7 +24,7 @@ Only bytes above 128 per entry count, so ordinary traffic has the candidates of 
 
 That left deletions, which are small entries. After 1,200 writes of 20 kB to 200 keys, and their deletion, a new device still took 5.3 MB for an empty view. Only execution
 knows what a deletion frees, and hubs execute in different batches. The view therefore samples 16 deleted rows per change, and after 2 MiB every checkpoint is a
-candidate until one is certified. Overwriting large values with small ones does not count.
+candidate until one is certified. That device now takes 21 kB. Overwriting large values with small ones does not count.
 
 ## Pruning
 

@@ -160,7 +160,7 @@ impl Application for Accounts {
     }
 
     fn rules_version(&self) -> u32 {
-        2
+        3
     }
 
     fn get_request_version(&self, rules_version: u32) -> u32 {

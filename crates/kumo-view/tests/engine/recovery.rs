@@ -168,14 +168,14 @@ fn a_confirmed_branch_replaces_an_executed_one_with_the_same_id() {
 #[test]
 fn newer_rules_stop_applying_and_writing() {
     let mut world = create_flushed_world();
-    world.append_changes(NEAR, &[Change::SetRulesVersion(3)]);
+    world.append_changes(NEAR, &[Change::SetRulesVersion(4)]);
     world.confirm_everything();
     world.append_operations(2, 0, &[[ADD, 1, 1]]);
     world.confirm_everything();
     world.append_operations(2, 0, &[[ADD, 1, 1]]);
     for _ in 0..2 {
         world.run_until_published();
-        assert_eq!(world.handle.get_status().unsupported_rules_version, Some(3));
+        assert_eq!(world.handle.get_status().unsupported_rules_version, Some(4));
         assert_eq!(world.read(ViewKind::Latest).length(), 601);
         assert!(world.write_locally(0, &[[ADD, 1, 1]]).is_none());
         world.worker.flush().unwrap();

@@ -319,8 +319,8 @@ fn a_download_ends_with_an_error_if_the_disk_refuses_writes() {
     assert!(tablet.terminate());
     let mut hashes =
         (0_u32..).map(|index| kumo_log::Hash::compute("test", &[&index.to_le_bytes()]).to_string());
-    hub.write_confirmed(&[(); 60].map(|()| {
-        json!({"type": "kv.put", "key": "k", "value": String::from_iter(hashes.by_ref().take(750))})
+    hub.write_confirmed(&std::array::from_fn::<_, 60, _>(|index| {
+        json!({"type": "kv.put", "key": format!("k{index}"), "value": String::from_iter(hashes.by_ref().take(750))})
     }));
     let token = hub.run_text(&["invite", "--name", "laptop"], b"");
     for (node, arguments) in [
