@@ -85,7 +85,10 @@ class LabelTest(unittest.TestCase):
                 create_entry(FIRST_LOG, 1, receipt, target_reason),
                 create_entry(FIRST_LOG, 2, receipt | {"note": "other-key/0"}),
                 create_entry(SECOND_LOG, 0, decision, decision_reason),
-                *(create_entry(SECOND_LOG, 1 + index, repetition | changes) | {"writer": writer} for index in range(count)),
+                *(
+                    create_entry(SECOND_LOG, 1 + index, repetition | changes) | {"writer": writer}
+                    for index in range(count)
+                ),
             ]
             checker = create_checker(history=history)
             return checker.is_automatic(checker.history[-1], {})
