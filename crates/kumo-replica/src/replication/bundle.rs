@@ -53,7 +53,7 @@ pub struct ExportCursor {
     /// The pages of the legacy rows, which precede the checkpoints.
     legacy_pages: VecDeque<Bytes>,
     /// The view for an importer whose chain does not reach the first checkpoint.
-    view: Option<ViewCursor>,
+    view: Option<Box<ViewCursor>>,
     next_index: u64,
     /// Follows the checkpoints, if they do not identify the chain of the unconfirmed entries.
     position: Option<Bytes>,
@@ -205,7 +205,7 @@ pub(crate) fn export_records(
             next_index > 0 && (next_index..=count).contains(&snapshot.manifest.checkpoint_count)
         });
         ExportCursor {
-            view: view_snapshot.map(|snapshot| ViewCursor::new(snapshot, next_index)),
+            view: view_snapshot.map(|snapshot| Box::new(ViewCursor::new(snapshot, next_index))),
             snapshot: (snapshot.ok().flatten())
                 .map(|snapshot| [SNAPSHOT_PREFIX, &codec::encode(&snapshot)].concat().into()),
             legacy_pages: start.legacy_pages.into(),
