@@ -21,6 +21,7 @@ mod retirement;
 mod role;
 mod snapshot;
 mod state;
+mod state_difference;
 mod state_pieces;
 mod term;
 

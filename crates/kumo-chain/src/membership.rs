@@ -249,6 +249,22 @@ fn get_value_at<T: Copy + Default>(history: &[(u64, T)], checkpoint_count: u64) 
 }
 
 impl Membership {
+    /// Whether a member or its roles differ from those at `checkpoint_count`.
+    pub(crate) fn has_member_change_after(&self, checkpoint_count: u64) -> bool {
+        let last_changes = self
+            .records
+            .values()
+            .filter_map(|record| record.history.last());
+        last_changes
+            .into_iter()
+            .any(|(count, _)| *count > checkpoint_count)
+    }
+
+    /// Replaces the members by those of `other`, and keeps the settings.
+    pub(crate) fn copy_members(&mut self, other: &Self) {
+        (self.records, self.current_names) = (other.records.clone(), other.current_names.clone());
+    }
+
     /// The current or removed member with `key`. A key's name never changes.
     pub fn get_member(&self, key: &PublicKey) -> Option<&Member> {
         self.records.get(key).map(|record| &record.member)

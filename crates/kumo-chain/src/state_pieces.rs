@@ -44,6 +44,13 @@ impl ChainState {
             .collect()
     }
 
+    /// The part of this state that is equal on all nodes, with an empty table of logs.
+    pub(crate) fn without_logs(&self) -> Self {
+        let mut chain = self.clone();
+        chain.logs = LogTable::default();
+        chain.without_retired_logs()
+    }
+
     /// Encodes the state without its retired logs, for [`Self::decode_pieces`].
     ///
     /// The logs are sorted by their last change, and a piece ends at a log that its id selects. Old logs
@@ -56,9 +63,7 @@ impl ChainState {
                 .filter(|(log, state)| !self.is_retired(log, state)),
         );
         logs.sort_by_cached_key(|(_, state)| state.checkpoint_index);
-        let mut without_logs = self.clone();
-        without_logs.logs = LogTable::default();
-        let mut first_piece = codec::encode(&without_logs.without_retired_logs());
+        let mut first_piece = codec::encode(&self.without_logs());
         let is_compact = self.protocol_version() > FIRST_PROTOCOL_VERSION;
         if !is_compact {
             assert_eq!(first_piece.pop(), Some(0), "`logs` is the last field");
@@ -104,12 +109,18 @@ impl ChainState {
 
     /// Decodes the concatenated pieces of a certified snapshot of any release.
     pub fn decode_pieces(bytes: &[u8]) -> Result<Self, DecodeError> {
-        let (mut chain, mut bytes) = codec::decode_prefix_within::<Self>(
+        let (mut chain, bytes) = codec::decode_prefix_within::<Self>(
             "chain state",
             bytes,
             codec::MemoryLimit::Unlimited,
         )?;
-        let keys = chain.index_member_keys();
+        chain.insert_compact_logs(bytes)?;
+        Ok(chain)
+    }
+
+    /// Adds the logs of the concatenated pieces after the first.
+    pub(crate) fn insert_compact_logs(&mut self, mut bytes: &[u8]) -> Result<(), DecodeError> {
+        let keys = self.index_member_keys();
         while !bytes.is_empty() {
             let (
                 CompactLog {
@@ -129,8 +140,8 @@ impl ChainState {
                 WriterReference::Key(key) => key,
             };
             let header = LogHeader { writer, nonce };
-            chain.logs.insert(
-                header.log_id(chain.database()),
+            self.logs.insert(
+                header.log_id(self.database()),
                 LogState {
                     header,
                     length,
@@ -141,6 +152,6 @@ impl ChainState {
             );
             bytes = rest;
         }
-        Ok(chain)
+        Ok(())
     }
 }

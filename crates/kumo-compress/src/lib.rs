@@ -15,4 +15,7 @@ mod rows;
 
 pub use entries::{EntryDecoder, EntryEncoder};
 pub use model::{Costs, Part};
-pub use rows::{MAX_PIECE_BYTES, MAX_PIECE_ROWS, Row, RowDecoder, RowEncoder, RowList};
+pub use rows::{
+    Change, ChangeDecoder, ChangeEncoder, MAX_PIECE_BYTES, MAX_PIECE_ROWS, Row, RowDecoder,
+    RowEncoder, RowList,
+};

@@ -22,6 +22,10 @@ pub enum Domain {
     Snapshot = 5,
     /// A member's statement of the legacy rows.
     LegacyRows = 6,
+    /// A confirmer's signature of the header of a step.
+    StepHeader = 12,
+    /// A confirmer's signature of the rows of a step.
+    StepRows = 13,
     /// The response to a member's request.
     Response = 15,
     /// A member's announcement of its address.

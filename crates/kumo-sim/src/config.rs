@@ -216,6 +216,7 @@ impl ClusterConfig {
             retained_entry_count: choose(random, &[0, 10]),
             retained_bytes: SnapshotConfig::default().retained_bytes,
             reserved_bytes: 0,
+            uses_steps: true,
             replay_limits: ReplayLimits {
                 margin_bytes: 0,
                 streaming_margin_bytes: choose(random, &[0, 16 << 20]),

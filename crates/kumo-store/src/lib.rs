@@ -9,6 +9,7 @@ mod branch_hash;
 mod chosen_checkpoint;
 mod error;
 mod frame;
+mod frame_list;
 pub mod fs;
 mod history;
 mod mirror;
@@ -30,6 +31,7 @@ pub use branch_hash::compute_confirmed_hash;
 pub use chosen_checkpoint::ChosenCheckpoint;
 pub use error::StoreError;
 pub use frame::MAX_PAYLOAD_LENGTH;
+pub use frame_list::FrameList;
 pub use fs::{DiskFileSystem, FileSystem, MemoryFileSystem};
 pub use history::{
     BackfillJob, BackfillResult, CertifiedHeader, CompactionJob, CompactionResult, HistoryReader,

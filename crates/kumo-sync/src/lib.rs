@@ -9,6 +9,7 @@ pub mod fleet;
 pub mod replication;
 pub mod rpc;
 pub mod snapshot;
+pub mod steps;
 #[cfg(any(test, feature = "test-support"))]
 pub mod test_support;
 pub mod topology;

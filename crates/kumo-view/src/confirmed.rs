@@ -16,7 +16,7 @@ use crate::{
     execution::{BatchExecutor, ExecutionLimit, Executor, OrderedBatch, RowChanges},
     receipt_index,
     rows::{Layer, LayerList, METADATA_KEY, RowStack},
-    snapshot::ChangedRanges,
+    snapshot::{ChangedRanges, ViewChanges},
     store_job::{StoreJob, StoreOwner, StoreResult},
 };
 
@@ -92,6 +92,8 @@ pub(crate) struct ConfirmedView {
     /// Rows with the current value of every key that the cache lacks. They omit the layers that it has.
     uncached_rows: Option<RowStack>,
     changed_ranges: Arc<Mutex<ChangedRanges>>,
+    /// The changes since [`Self::start_recording`], unless they have exceeded their memory limit.
+    recording: Option<ViewChanges>,
 }
 
 impl ConfirmedView {
@@ -112,6 +114,7 @@ impl ConfirmedView {
             executor: BatchExecutor::new(executor),
             uncached_rows: None,
             changed_ranges: Arc::default(),
+            recording: None,
         }
     }
 
@@ -122,7 +125,7 @@ impl ConfirmedView {
         self.captured.clear();
         (self.flushing_count, self.flushed_replay_cost) = (0, self.replay_cost);
         self.changed_ranges.lock().record_replacement();
-        self.layers = LayerList::default();
+        (self.layers, self.recording) = (LayerList::default(), None);
         self.drop_cache();
         let metadata = self.store.snapshot().get(METADATA_KEY)?;
         let point = metadata.map(|bytes| ConfirmedPoint::decode(&bytes));
@@ -241,7 +244,25 @@ impl ConfirmedView {
         self.deleted_bytes += self.estimate_deleted_bytes(&changes.layer);
         self.point.digest.view_hash += changes.hash_change;
         self.changed_ranges.lock().record_changes(&changes.layer);
-        self.layers.push(changes.layer);
+        let layer = Arc::new(changes.layer);
+        (self.recording)
+            .take_if(|recording| !recording.record_layer(layer.clone(), changes.restored_keys));
+        self.layers.push_shared(layer);
+    }
+
+    /// Records the changes from here on, unless a recording is in progress. Returns the checkpoint count of its start.
+    pub fn start_recording(&mut self) -> u64 {
+        let recording = self.recording.take();
+        let recording =
+            recording.unwrap_or_else(|| ViewChanges::new(self.point, self.build_stack()));
+        self.recording.insert(recording).start.checkpoint_count
+    }
+
+    /// Ends the recording, and returns its changes.
+    pub fn take_recording(&mut self) -> Option<ViewChanges> {
+        let mut changes = self.recording.take()?;
+        changes.end = self.point;
+        Some(changes)
     }
 
     /// Estimates the excess bytes of the values that `layer` deletes, from a sample. It skips the layers of a bulk

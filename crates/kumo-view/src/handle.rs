@@ -16,14 +16,15 @@ use kumo_store::view_store::ViewStoreError;
 use parking_lot::{Condvar, Mutex, RwLock};
 
 use crate::{
-    Application, CheckpointObserver, CheckpointSource, ConfirmedOutcome, Event, EventPage,
-    ReplicationState, Revocation, SnapshotImport, SnapshotPart, ViewError, ViewKind, ViewReader,
-    WriteGuard,
+    Application, CheckpointObserver, CheckpointSource, ConfirmedCapture, ConfirmedOutcome, Event,
+    EventPage, ReplicationState, Revocation, SnapshotImport, SnapshotPart, StepImport, ViewChanges,
+    ViewError, ViewKind, ViewReader, WriteGuard,
     displacement::DisplacedRange,
     execution::OrderedBatch,
     history::LoadedCheckpoint,
     legacy::LegacyInput,
     published::{LocalWrite, Published},
+    snapshot::Recordings,
     visibility::Visibility,
 };
 
@@ -40,6 +41,8 @@ pub struct ViewStatus {
     pub reorder_count: u64,
     /// The checkpoints that the worker has applied, published or not.
     pub applied_checkpoint_count: u64,
+    /// The entries of those checkpoints.
+    pub applied_length: u64,
     /// The checkpoints in the store. A restart reads the history from this index on.
     pub flushed_checkpoint_count: u64,
     /// The checkpoint count at which the worker last deleted or inserted legacy rows, or 0.
@@ -68,6 +71,8 @@ pub struct ViewStatus {
 pub(crate) enum Command {
     StageSnapshot(Option<SnapshotPart>),
     InstallSnapshot(SnapshotImport),
+    InstallStep(StepImport),
+    Capture(Box<dyn FnOnce(ConfirmedCapture) + Send>),
     ImportOutcomes(EntryId, Vec<ConfirmedOutcome>),
     PruneOutcomes(u64, PublicKey),
     /// A reader found the stores of this generation corrupt.
@@ -116,6 +121,7 @@ pub(crate) struct Shared {
     published: RwLock<Option<Arc<Published>>>,
     visibility: RwLock<Visibility<Published>>,
     pub status: Mutex<ViewStatus>,
+    pub recordings: Mutex<Recordings>,
     /// The checkpoint that history was last read from, since its next page is likely to follow.
     pub history_cache: Mutex<Option<Arc<OrderedBatch>>>,
     /// Indexed by [`ViewKind`].
@@ -151,6 +157,7 @@ impl Shared {
             published: RwLock::default(),
             visibility: RwLock::new(Visibility::new()),
             status: Mutex::default(),
+            recordings: Mutex::default(),
             history_cache: Mutex::default(),
             rows_hashes: Default::default(),
         }
@@ -453,6 +460,34 @@ impl ViewHandle {
     /// snapshot's checkpoint count.
     pub fn install_snapshot(&self, import: SnapshotImport) {
         self.shared.push_command(Command::InstallSnapshot(import));
+    }
+
+    /// Like [`Self::install_snapshot`], but changes only the rows of a step.
+    pub fn install_step(&self, import: StepImport) {
+        self.shared.push_command(Command::InstallStep(import));
+    }
+
+    /// Has the worker pass its confirmed rows to `handle_capture`, after the earlier commands, and then notify its listener.
+    pub fn capture_confirmed(
+        &self,
+        handle_capture: impl FnOnce(ConfirmedCapture) + Send + 'static,
+    ) {
+        (self.shared).push_command(Command::Capture(Box::new(handle_capture)));
+    }
+
+    /// Says whether the worker records the changes between the captures of its observer.
+    pub fn set_recording(&self, is_enabled: bool) {
+        self.shared.recordings.lock().is_enabled = is_enabled;
+    }
+
+    /// Passes the recorded changes, which are consecutive, to `take_changes`, and the checkpoint count at which the
+    /// recording in progress starts.
+    pub fn access_recordings<T>(
+        &self,
+        take_changes: impl FnOnce(&mut VecDeque<ViewChanges>, Option<u64>) -> T,
+    ) -> T {
+        let recordings = &mut *self.shared.recordings.lock();
+        take_changes(&mut recordings.finished, recordings.open_count)
     }
 
     /// Says that the chain can fast-forward to `checkpoint_count`. A store that is ahead of the target, and not of

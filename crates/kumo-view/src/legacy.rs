@@ -103,7 +103,11 @@ impl LegacyTable {
                 hash_change += AdditiveHash::from_change(key, old, new);
             }
         }
-        Ok(RowChanges { layer, hash_change })
+        Ok(RowChanges {
+            layer,
+            hash_change,
+            ..RowChanges::default()
+        })
     }
 
     /// Lists the keys that the operations in the checkpoints at `indexes` may have written.

@@ -82,8 +82,8 @@ pub use search::{
     SearchContext,
 };
 pub use snapshot::{
-    BuiltRows, CheckpointObserver, ConfirmedCapture, RowChunkBuilder, RowSink, RowSource,
-    SnapshotImport, SnapshotPart,
+    BuiltRows, ChangeSink, ChangeSource, ChangeVisitor, CheckpointObserver, ConfirmedCapture,
+    RowChunkBuilder, RowSink, RowSource, SnapshotImport, SnapshotPart, StepImport, ViewChanges,
 };
 pub use store_job::StoreJob;
 pub use worker::{LoadJob, ReplicationState, Step, ViewWorker, open_view};

@@ -177,6 +177,9 @@ impl Replica {
             Topic::ADMISSION if is_member => {
                 (self.replicator).handle_admission_message(link, body.decode()?)
             }
+            Topic::STEPS if is_participant => {
+                (self.snapshots).handle_step_message(context, link, body.decode()?)
+            }
             Topic::UNCERTIFIED_END if is_participant => {
                 self.replicator
                     .handle_uncertified_end(&context.storage, link, body.decode()?)

@@ -20,6 +20,7 @@ pub(crate) enum Step {
     UpdateViewTarget,
     UpdateGuarantees,
     UpdateReadiness,
+    RequestSteps,
     UpdateLinks,
     CompareChains,
     SendMemberUpdates,
@@ -71,6 +72,8 @@ pub(crate) const STEP_ORDER: &[Step] = &[
     Step::UpdateGuarantees,
     Step::UpdateReadiness,
     // 4. Compute this node's status and route, which the steps of 5 read.
+    // The request precedes the first status, to which a confirmer may answer with a snapshot.
+    Step::RequestSteps,
     Step::UpdateLinks,
     Step::CompareChains,
     Step::SendMemberUpdates,

@@ -196,9 +196,15 @@ impl Replica {
                     .advance(context, &self.view, &mut self.writer);
                 self.removed_upload.advance(context, &self.writer)
             }
-            Step::InstallSnapshot => self
+            Step::InstallSnapshot => self.snapshots.install_snapshot(
+                context,
+                self.replicator.subscriptions(),
+                &self.member_updates,
+            ),
+            Step::RequestSteps if self.is_observer => {}
+            Step::RequestSteps => self
                 .snapshots
-                .install_snapshot(context, &self.member_updates),
+                .request_steps(context, self.replicator.subscriptions()),
             Step::StoreSnapshots => self
                 .snapshots
                 .store_snapshots(context, &self.history_repair),

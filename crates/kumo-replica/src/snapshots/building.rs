@@ -35,6 +35,9 @@ const COPIES_PER_VIEW_INTERVAL: u64 = 4;
 /// of its own awaits it. It is less than the time for which a subscriber waits for the end of a backlog, so that one which stops waiting finds a snapshot.
 const MAX_MAJOR_BUILD_DEFERRAL: Duration = Duration::from_secs(45);
 
+/// A device builds its snapshot one to two times this long after its last step. Until then a lost view cannot be rebuilt.
+const STEP_COPY_DELAY: Duration = Duration::from_secs(10);
+
 /// A build in progress. Each job stores one chunk, so that peers get it at once, and other jobs their turn.
 pub(crate) struct Build {
     point: ConfirmedPoint,
@@ -65,6 +68,8 @@ pub(crate) struct BuiltSnapshot {
 pub(crate) struct Demand {
     /// A snapshot that is ahead of the chain is being downloaded or committed.
     pub has_fast_forward_target: bool,
+    /// A step is being downloaded or installed.
+    pub has_pending_step: bool,
     /// A download waits for the base of its row stream.
     pub needs_base: bool,
     /// A peer has requested a chunk that is not stored.
@@ -73,7 +78,7 @@ pub(crate) struct Demand {
     pub is_view_incomplete: bool,
     /// The unconfirmed entries that this confirmer knows of.
     pub backlog_count: u64,
-    /// A subscriber of this confirmer advances by steps, and waits for the next snapshot.
+    /// A subscriber of this confirmer waits for the next snapshot.
     pub is_awaited: bool,
 }
 
@@ -177,6 +182,12 @@ impl Builder {
         if demand.has_fast_forward_target {
             // The download replaces this copy.
             return demand.is_view_incomplete || storage.is_confirmer(&env.key());
+        }
+        if catalog.get_intact_count() < catalog.step_count() && !storage.is_confirmer(&env.key()) {
+            let delay =
+                (STEP_COPY_DELAY.min(self.config.device_delay)).mul_f64(candidate.delay_factor);
+            return demand.has_unstored_request
+                || (!demand.has_pending_step && env.is_due(catalog.stepped_at() + delay));
         }
         let is_needed = storage.is_confirmer(&env.key())
             || demand.needs_base

@@ -27,8 +27,6 @@ use crate::{context::environment::Environment, snapshots::catalog::Catalog};
 const MIN_VIEW_INTERVAL_COUNT: u64 = 4;
 /// The major interval, in view intervals. Builds then take about 0.05 µs per entry under sustained load.
 const MAJOR_VIEW_INTERVAL_COUNT: u64 = 4;
-/// While subscribers advance by steps, major candidates are this many times as frequent.
-const AWAITED_MAJOR_RATIO: u64 = 4;
 /// While a snapshot is urgent, each multiple of this checkpoint count is major too.
 const URGENT_MAJOR_CHECKPOINT_COUNT: u64 = 64;
 /// The average excess bytes of large entries between two candidates. It is about the history of 65,536 small entries.
@@ -197,6 +195,16 @@ impl Candidates {
         }
     }
 
+    /// Makes `view` a candidate if it is at `checkpoint_count` after its earlier commands. A step ends at a candidate.
+    pub fn capture_view(&self, view: &ViewHandle, checkpoint_count: u64) {
+        let observed = self.observed.clone();
+        view.capture_confirmed(move |capture| {
+            if capture.point.checkpoint_count == checkpoint_count {
+                *observed.lock_captures() = vec![(capture.point.digest.length, 0, capture)];
+            }
+        });
+    }
+
     pub fn set_interval(&self, interval: u64) {
         self.observed
             .interval
@@ -356,15 +364,9 @@ impl Candidates {
     }
 
     /// Takes the new captures, compares one with its certified snapshot, and releases those that will not
-    /// be built. `is_awaited` says whether a subscriber waits for the next snapshot.
-    pub fn collect_candidates(
-        &mut self,
-        catalog: &Catalog,
-        env: &mut Environment,
-        is_awaited: bool,
-    ) {
-        let major_interval = self.get_major_interval(catalog.row_count())
-            / if is_awaited { AWAITED_MAJOR_RATIO } else { 1 };
+    /// be built.
+    pub fn collect_candidates(&mut self, catalog: &Catalog, env: &mut Environment) {
+        let major_interval = self.get_major_interval(catalog.row_count());
         let view_bytes = catalog.newest().map_or(0, |newest| newest.byte_count);
         let major_bytes = MAJOR_VIEW_INTERVAL_COUNT
             * (view_bytes.clamp(MIN_VIEW_INTERVAL_COUNT * INTERVAL_BYTES, 1 << 60))

@@ -45,6 +45,8 @@ pub(crate) struct Catalog {
     last_error: String,
     /// Until when an admin may be making this node a confirmer.
     candidacy_end: Duration,
+    /// The checkpoint count of the last installed step, or 0, and when it was installed. No earlier snapshot is of use.
+    last_step: (u64, Duration),
 }
 
 impl Catalog {
@@ -72,6 +74,7 @@ impl Catalog {
             retry_at: Duration::ZERO,
             last_error: String::new(),
             candidacy_end: Duration::ZERO,
+            last_step: (0, Duration::ZERO),
         };
         catalog.list_chunks();
         catalog
@@ -111,6 +114,18 @@ impl Catalog {
 
     pub fn is_job_running(&self) -> bool {
         self.is_job_running
+    }
+
+    pub fn step_count(&self) -> u64 {
+        self.last_step.0
+    }
+
+    pub fn stepped_at(&self) -> Duration {
+        self.last_step.1
+    }
+
+    pub fn record_step(&mut self, checkpoint_count: u64, now: Duration) {
+        self.last_step = (checkpoint_count, now);
     }
 
     pub fn retry_at(&self) -> Duration {
@@ -340,7 +355,7 @@ impl Catalog {
             None if view.needs_snapshot => view.applied_checkpoint_count.min(newest_count),
             None => newest_count,
         };
-        required_index.min(first_index)
+        required_index.max(self.step_count()).min(first_index)
     }
 
     /// Returns `snapshot` or an equal known one, if a majority of its epoch's confirmers signed it.

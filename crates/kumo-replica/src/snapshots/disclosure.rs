@@ -59,7 +59,9 @@ pub(crate) fn select_offers(
     Offers {
         newest: catalog.newest().cloned().filter(is_covered),
         available: available
-            .filter(|snapshot| get_count(snapshot) <= storage.checkpoint_count())
+            .filter(|snapshot| {
+                (catalog.step_count()..=storage.checkpoint_count()).contains(&get_count(snapshot))
+            })
             .cloned(),
         fast_forward_target: downloader
             .get_fast_forward_target(storage, catalog)

@@ -347,12 +347,21 @@ fn get_required_snapshot_count(
 ) -> Option<u64> {
     let newest_count = get_count(catalog.newest()?);
     let intact_count = catalog.get_intact_count();
-    if newest_count <= intact_count || candidates.get_buildable().is_some() {
+    let is_buildable = (candidates.get_buildable())
+        .is_some_and(|target| get_count(target) >= catalog.step_count());
+    if newest_count <= intact_count || is_buildable {
         return None;
     }
-    let has_missed_newest = storage.is_confirmer(&env.key())
-        && view.get_status().applied_checkpoint_count >= newest_count
-        && !candidates.has_uncollected();
+    let view = view.get_status();
+    let has_passed_newest =
+        view.applied_checkpoint_count >= newest_count && !candidates.has_uncollected();
+    let has_missed_newest = storage.is_confirmer(&env.key()) && has_passed_newest;
+    // After a step, the view reaches the next certified snapshot by itself.
+    let will_build = newest_count < catalog.step_count()
+        || (intact_count < catalog.step_count() && !has_passed_newest);
+    if will_build && !view.needs_snapshot && !candidates.needs_repair() {
+        return None;
+    }
     let counts = [
         storage.history().get_first_index(),
         catalog.committed().map_or(0, get_count),

@@ -1,4 +1,4 @@
-//! Moving the view, and then the chain, to the committed snapshot.
+//! Moving the view, and then the chain, to the committed snapshot or to the end of a step.
 //!
 //! The old view cannot follow a chain that has fast-forwarded. In this order, it keeps serving reads and writes
 //! for as long as the installation fails. The new view cannot be served over the old chain, so the disk space for
@@ -13,30 +13,41 @@ use kumo_chain::ChainState;
 use kumo_log::codec;
 use kumo_store::StoreError;
 use kumo_sync::{fetch::Backoff, snapshot::SharedSnapshot};
-use kumo_view::{SnapshotImport, SnapshotPart, ViewError, ViewHandle};
+use kumo_view::{SnapshotImport, SnapshotPart, StepImport, ViewError, ViewHandle};
 
 use super::get_count;
 
 use crate::{
     context::{Context, environment::Environment, storage::ChainStorage},
     replication::{forks::record_skipped_branches, retired_logs::complete_snapshot_chain},
-    snapshots::{candidates::Candidates, catalog::Catalog, download::Downloader},
+    snapshots::{
+        candidates::Candidates,
+        catalog::Catalog,
+        download::Downloader,
+        steps::{receiver::StepReceiver, store::PendingStep},
+    },
 };
 
 /// The delay after a failed installation. Each attempt may fill the disk for a moment.
 const RETRY_DELAY: Backoff = Backoff::new(Duration::from_secs(2), Duration::from_secs(16));
 /// How often the view's progress is checked while a fast-forward waits for it.
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// How long a step waits until the peers of the site have been sent the checkpoints before it, which this node then lacks.
+const MAX_SITE_DELAY: Duration = Duration::from_secs(3);
 /// The directory of the installed rows, for error messages.
 const VIEW_PATH: &str = "view";
 
 /// The view's worker sets it, and then notifies its listener.
-type SharedResult = Arc<OnceLock<Result<(), ViewError>>>;
+type SharedResult<T = ()> = Arc<OnceLock<Result<T, ViewError>>>;
 
 pub(crate) struct Installation {
     view: ViewHandle,
     /// The snapshot that the view's worker is reading, and the result once there is one.
     running: Option<(SharedSnapshot, SharedResult)>,
+    /// The same for a step, by the checkpoint count of its end. The result is whether the view has applied it.
+    running_step: Option<(u64, SharedResult<bool>)>,
+    /// When the first step was complete, and before when it is not tried again.
+    step_times: Option<(Duration, Duration)>,
     /// The chain state of the fast-forward that is in progress.
     next_chain: Option<ChainState>,
     /// Whether `next_chain` lacks the states of retired logs that this node has entries of.
@@ -67,6 +78,8 @@ impl Installation {
         Self {
             view,
             running: None,
+            running_step: None,
+            step_times: None,
             next_chain: None,
             awaits_logs: false,
             branch_sequence: 0,
@@ -158,16 +171,43 @@ impl Installation {
         catalog: &mut Catalog,
         candidates: &mut Candidates,
         downloader: &Downloader,
+        (receiver, site_count): (&mut StepReceiver, Option<u64>),
     ) {
-        self.view.set_snapshot_count(catalog.get_intact_count());
-        if !self.finish_installation(catalog, candidates, &mut context.env) {
+        let step_count = (receiver.store().pending().front()).map_or(0, |step| step.id().end_count);
+        self.view
+            .set_snapshot_count(catalog.get_intact_count().max(step_count));
+        if !self.finish_installation(catalog, candidates, &mut context.env)
+            || !self.finish_step(receiver, &mut context.env)
+        {
             return;
         }
         self.stage_stored_chunks(&context.storage, catalog, downloader);
-        if let Err(error) = self.fast_forward_chain(&mut context.storage, catalog, &mut context.env)
+        let has_snapshot = catalog.get_intact_count() > context.storage.checkpoint_count();
+        let step = (receiver.store().pending().front())
+            .filter(|step| !has_snapshot && step.is_complete() && step.chain.is_some());
+        if let Err(error) =
+            self.fast_forward_chain(&mut context.storage, catalog, step, &mut context.env)
         {
             return postpone_fast_forward(&mut context.storage, catalog, &mut context.env, &error);
         }
+        if let Some(step) = step.filter(|_| self.is_view_behind()) {
+            if self.is_step_due(context, step, site_count)
+                && let Some(chain) = &self.next_chain
+                && !delay_installation(context, chain)
+            {
+                match context.storage.prepare_chain_state(chain) {
+                    Ok(()) => self.start_step(&context.storage, candidates, step),
+                    Err(error) => postpone_fast_forward(
+                        &mut context.storage,
+                        catalog,
+                        &mut context.env,
+                        &error,
+                    ),
+                }
+            }
+            return self.protect_step(receiver);
+        }
+        self.step_times = None;
         let Some(snapshot) = catalog.get_intact().cloned() else {
             self.failure = None;
             return;
@@ -200,11 +240,78 @@ impl Installation {
         }
     }
 
-    /// Begins a fast-forward if the committed snapshot is ahead of the chain, and finishes it once the view is there.
+    /// Has `receiver` keep its first step if the view has that or is applying it, since the chain must follow.
+    pub fn protect_step(&self, receiver: &mut StepReceiver) {
+        let end_count = (receiver.store().pending().front()).map(|step| step.id().end_count);
+        let running_count = self.running_step.as_ref().map(|(count, _)| *count);
+        receiver.set_protected_count(
+            end_count.filter(|count| running_count == Some(*count) || self.is_view_at(*count)),
+        );
+    }
+
+    /// Whether the view can apply the complete `step` now. The site's peers reach at least `site_count`.
+    fn is_step_due(
+        &mut self,
+        context: &mut Context,
+        step: &PendingStep,
+        site_count: Option<u64>,
+    ) -> bool {
+        let (storage, env, id) = (&context.storage, &mut context.env, step.id());
+        let (completed_at, retry_at) = *self.step_times.get_or_insert((env.now(), Duration::ZERO));
+        let view_count =
+            (self.view.get_status().applied_checkpoint_count).max(self.installed_count);
+        let is_due = !self.awaits_logs
+            && id.applies_to(view_count)
+            && env.is_due(retry_at)
+            && storage.history().durable_checkpoint_count() >= view_count
+            && !self.is_waiting_for_replay(storage, env)
+            && (site_count.is_none_or(|count| count >= id.first_start_count)
+                || env.is_due(completed_at + MAX_SITE_DELAY));
+        if !is_due {
+            env.wake_at(env.now() + POLL_INTERVAL);
+        }
+        is_due
+    }
+
+    fn start_step(&mut self, storage: &ChainStorage, candidates: &Candidates, step: &PendingStep) {
+        let result = Arc::new(OnceLock::new());
+        self.running_step = Some((step.id().end_count, result.clone()));
+        self.view.install_step(StepImport {
+            start_counts: step.id().start_counts(),
+            point: step.point,
+            read_changes: step.create_change_source(storage.chain().clone()),
+            handle_result: Box::new(move |outcome| drop(result.set(outcome))),
+        });
+        candidates.capture_view(&self.view, step.id().end_count);
+    }
+
+    /// Takes the result of the running step. Returns whether another installation may start.
+    fn finish_step(&mut self, receiver: &mut StepReceiver, env: &mut Environment) -> bool {
+        let Some((end_count, result)) = self.running_step.clone() else {
+            return true;
+        };
+        match result.get() {
+            None => return false,
+            Some(Ok(true)) => {
+                self.installed_count = end_count;
+                receiver.record_installation();
+            }
+            Some(Ok(false)) => self.step_times = Some((Duration::ZERO, env.now() + POLL_INTERVAL)),
+            Some(Err(error)) => {
+                receiver.set_protected_count(None);
+                receiver.record_failure(env, error);
+            }
+        }
+        self.running_step = None;
+        true
+    }
+
+    /// Begins a fast-forward if the committed snapshot or else `step` is ahead of the chain, and finishes it once the view is there.
     fn fast_forward_chain(
         &mut self,
         storage: &mut ChainStorage,
-        catalog: &Catalog,
+        catalog: &mut Catalog,
+        step: Option<&PendingStep>,
         env: &mut Environment,
     ) -> Result<(), StoreError> {
         if let Some(chain) = &self.next_chain
@@ -215,18 +322,35 @@ impl Installation {
         {
             // The node may have written while its view was installing the snapshot.
             record_skipped_branches(storage, &self.view, env, chain)?;
+            let is_step = chain.checkpoint_count() != catalog.get_intact_count();
+            if is_step {
+                catalog.record_step(chain.checkpoint_count(), env.now());
+                env.wake_now();
+            }
             storage.install_chain(env, chain.clone())?;
+            let target = if is_step {
+                "the end of a step"
+            } else {
+                "a snapshot"
+            };
             tracing::info!(
                 confirmed_length = chain.confirmed_length(),
-                "fast-forwarded to a snapshot"
+                "fast-forwarded to {target}"
             );
             self.fast_forward_count += 1;
         }
         let target = catalog.get_intact();
         let target = target.filter(|target| get_count(target) > storage.checkpoint_count());
-        (self.next_chain).take_if(|chain| Some(chain.checkpoint_count()) != target.map(get_count));
-        if let Some(target) = target.filter(|_| self.next_chain.is_none()) {
-            let chain = catalog.store().read_chain_state(&target.manifest)?;
+        let step_chain = (step.and_then(|step| step.chain.as_ref()))
+            .filter(|chain| chain.checkpoint_count() > storage.checkpoint_count());
+        let target_count = (target.map(get_count)).or(step_chain.map(ChainState::checkpoint_count));
+        (self.next_chain).take_if(|chain| Some(chain.checkpoint_count()) != target_count);
+        if self.next_chain.is_none()
+            && let Some(chain) = match target {
+                Some(target) => Some(catalog.store().read_chain_state(&target.manifest)?),
+                None => step_chain.cloned(),
+            }
+        {
             storage.check_fast_forward(&chain)?;
             (self.next_chain, self.awaits_logs) = (Some(chain), true);
         }

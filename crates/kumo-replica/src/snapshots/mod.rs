@@ -17,6 +17,7 @@ pub(crate) mod member_updates;
 mod migration;
 pub(crate) mod outcomes;
 pub(crate) mod pruning;
+mod steps;
 pub(crate) mod upload;
 
 use std::time::Duration;
@@ -26,10 +27,11 @@ use kumo_store::{Storage, StoreError};
 use kumo_sync::{
     replication::{Access, EntryExchange, Peers, Subscriptions},
     snapshot::{
-        ReplayLimits, RowPiece, SharedSnapshot, SnapshotMessage, Supply,
+        Forecast, ReplayLimits, RowPiece, SharedSnapshot, SnapshotMessage, Supply,
         rows::{DecodingJob, EncodingJob},
     },
-    topology::LinkId,
+    steps::StepMessage,
+    topology::{LinkId, LinkKind},
 };
 use kumo_view::ViewHandle;
 
@@ -43,8 +45,9 @@ use crate::{
         storage::{ChainStorage, RETAINED_ENTRY_COUNT},
     },
     replication::{
-        checkpoint_supply::PausedLinks, divergence::refuse_epoch_proofs,
-        history_repair::HistoryRepair,
+        checkpoint_supply::PausedLinks,
+        divergence::refuse_epoch_proofs,
+        history_repair::{HistoryRepair, RequiredHistory},
     },
     rpc::Call,
     snapshots::{
@@ -62,12 +65,21 @@ use crate::{
         migration::{Migration, MigrationJobOutput},
         outcomes::{OutcomeJobOutput, OutcomeRepair, OutcomeRequest},
         pruning::{Pruning, discard_damaged_history},
+        steps::{
+            StepJobOutput,
+            encodings::Encodings,
+            receiver::StepReceiver,
+            recorder::Recorder,
+            supply::{StepSources, StepSupply},
+        },
         upload::Uploader,
     },
 };
 
-/// The delay before a step that storage refused is tried again.
+/// The delay before a write that storage refused is tried again.
 const RETRY_DELAY: Duration = Duration::from_secs(2);
+/// A device refuses further steps once a peer of its site has waited this long for a snapshot.
+const MAX_STARVATION: Duration = Duration::from_secs(60);
 
 /// When snapshots are made and used. `interval` must be equal on all members of a database.
 #[derive(Clone, Copy, Debug)]
@@ -86,6 +98,8 @@ pub struct SnapshotConfig {
     pub replay_limits: ReplayLimits,
     /// Chunks and their installation leave as much disk space free for local writes as the chunks take, up to this.
     pub reserved_bytes: u64,
+    /// Whether the node records, sends and accepts steps. Without them it catches up as release 0.4.0 does, which tests use.
+    pub uses_steps: bool,
 }
 
 impl Default for SnapshotConfig {
@@ -97,6 +111,7 @@ impl Default for SnapshotConfig {
             retained_entry_count: RETAINED_ENTRY_COUNT,
             retained_bytes: 32 << 20,
             reserved_bytes: 4 << 20,
+            uses_steps: true,
             replay_limits: ReplayLimits {
                 margin_bytes: 512 << 10,
                 streaming_margin_bytes: 16 << 20,
@@ -125,6 +140,7 @@ pub(crate) enum SnapshotJobOutput {
     EncodedRows(Result<RowPiece, StoreError>, EncodingJob),
     DecodedRows(Result<Option<Bytes>, StoreError>, DecodingJob),
     Outcomes(OutcomeJobOutput),
+    Step(StepJobOutput),
     Migration(Result<MigrationJobOutput, kumo_view::ViewError>),
 }
 
@@ -151,6 +167,12 @@ pub(crate) struct SnapshotManager {
     pruning: Pruning,
     bundle_views: BundleViews,
     chain_filter: SnapshotChainFilter,
+    recorder: Recorder,
+    encodings: Encodings,
+    step_supply: StepSupply,
+    step_receiver: StepReceiver,
+    /// Since when a peer of the site has needed a snapshot that this device cannot build while it takes steps.
+    starving_since: Option<Duration>,
     pub migration: Migration,
     pub hub_chain_length: HubChainLength,
 }
@@ -162,7 +184,22 @@ impl SnapshotManager {
         catalog.set_reserved_bytes(config.reserved_bytes);
         let mut candidates = Candidates::observe(view, config.interval);
         candidates.select_copy_target(&catalog);
+        let step_receiver = StepReceiver::open(storage, view);
+        if let Some((id, _)) = step_receiver.store().iter_installed().next_back() {
+            catalog.record_step(id.end_count, Duration::ZERO);
+            candidates.capture_view(view, id.end_count);
+        }
+        // The view may have a step that the chain lacks.
+        let pending_count =
+            (step_receiver.store().pending().front()).map_or(0, |step| step.id().end_count);
+        view.set_snapshot_count(catalog.get_intact_count().max(pending_count));
+        view.set_recording(true);
         Self {
+            recorder: Recorder::open(storage, view),
+            encodings: Encodings::default(),
+            step_supply: StepSupply::default(),
+            step_receiver,
+            starving_since: None,
             config,
             view: view.clone(),
             is_round_due: false,
@@ -202,18 +239,25 @@ impl SnapshotManager {
         self.uploader.remove_link(link);
         self.chain_filter.remove_link(link);
         self.certification.remove_link(link);
+        self.step_supply.remove_link(link);
+        self.step_receiver.remove_link(link);
     }
 
     pub fn get_progress(&self) -> Option<SnapshotProgress> {
-        self.downloader.get_progress()
+        (self.downloader.get_progress()).or_else(|| self.step_receiver.get_progress())
     }
 
-    /// The checkpoint count of the snapshot that is being downloaded or committed in order to pass the chain.
+    /// The checkpoint count of the snapshot or the next step that is being downloaded or installed in order to pass the chain.
     pub fn get_fast_forward_target_count(&self, storage: &ChainStorage) -> Option<u64> {
         let target = self
             .downloader
             .get_fast_forward_target(storage, &self.catalog);
-        target.as_ref().map(get_count)
+        let mut step_counts = self
+            .step_receiver
+            .iter_active()
+            .map(|step| step.id().end_count);
+        (target.as_ref().map(get_count))
+            .or_else(|| step_counts.find(|count| *count > storage.checkpoint_count()))
     }
 
     /// The chain state of the stored snapshot that awaits installation.
@@ -240,9 +284,134 @@ impl SnapshotManager {
         }
     }
 
-    /// Whether the peer of `link` gets no checkpoints until a later snapshot is certified.
+    /// Whether the peer of `link` gets or awaits a step, or awaits a later snapshot, instead of its next checkpoints.
     pub fn is_withheld(&self, link: LinkId) -> bool {
-        (self.uploader.uploads().iter_withheld_links()).any(|other| other == link)
+        self.step_supply.is_stepping(link)
+            || (self.uploader.uploads().iter_withheld_links()).any(|other| other == link)
+    }
+
+    /// Tells the peers towards the confirmers whether this node accepts steps.
+    pub fn request_steps(&mut self, context: &mut Context, subscriptions: &Subscriptions) {
+        let (storage, view) = (&context.storage, self.view.get_status());
+        let chain = storage.chain();
+        let is_able = self.config.uses_steps
+            && !storage.is_confirmer(&context.env.key())
+            && !self.catalog.is_candidate(&context.env)
+            && chain.protocol_version() > kumo_chain::FIRST_PROTOCOL_VERSION
+            && chain.checkpoint_count() > 0
+            && storage.get_verified_epoch() == chain.confirmers().epoch
+            && storage.find_missing_choice().is_none()
+            && !context.peers.is_download_paused()
+            && !view.needs_snapshot
+            && view.last_error.is_none()
+            && view.unsupported_rules_version.is_none()
+            && !self.candidates.needs_repair()
+            && !self.downloader.is_unfinished()
+            && (self
+                .downloader
+                .get_fast_forward_target(storage, &self.catalog))
+            .is_none();
+        let state = (is_able, self.step_supply.find_overloaded_count());
+        (self.step_receiver).send_requests(context, subscriptions, self.config, state);
+    }
+
+    pub fn handle_step_message(
+        &mut self,
+        context: &mut Context,
+        link: LinkId,
+        message: StepMessage,
+    ) {
+        match message {
+            StepMessage::Request { sequence, request } => {
+                self.step_supply.handle_request(link, sequence, request)
+            }
+            StepMessage::Overloaded(view_count) => {
+                self.step_supply.handle_overload(link, view_count)
+            }
+            StepMessage::Frame {
+                sequence,
+                id,
+                encoding,
+                index,
+                bytes,
+            } => self.step_receiver.handle_frame(
+                context,
+                (link, sequence),
+                (id, encoding, index),
+                &bytes,
+                self.config.reserved_bytes,
+            ),
+            StepMessage::Cancel => self.step_receiver.handle_cancel(link),
+        }
+    }
+
+    /// Records and encodes steps on a confirmer, and passes them on elsewhere.
+    fn supply_steps(
+        &mut self,
+        context: &mut Context,
+        (subscriptions, exchange): (&Subscriptions, &EntryExchange),
+        forecast: Option<&Forecast>,
+    ) {
+        let is_recording = self.config.uses_steps
+            && forecast.is_some()
+            && !context.storage.is_disk_full()
+            && !self.candidates.needs_repair();
+        self.recorder.advance(context, self.config, is_recording);
+        let uploads = self.uploader.uploads();
+        let has_snapshot = |link| {
+            matches!(
+                uploads.get_offer(link),
+                Some((_, Supply::Recommended | Supply::Forwarded))
+            )
+        };
+        match forecast {
+            Some(forecast) => {
+                let mut sources = StepSources {
+                    recorder: &self.recorder,
+                    encodings: &mut self.encodings,
+                    forecast,
+                    exchange,
+                    config: self.config,
+                    view_bytes: self
+                        .catalog
+                        .newest()
+                        .map_or(0, |snapshot| snapshot.byte_count),
+                };
+                (self.step_supply).supply_steps(context, subscriptions, &mut sources, has_snapshot)
+            }
+            None => (self.step_supply).forward_steps(
+                &mut context.peers,
+                subscriptions,
+                &self.step_receiver,
+                has_snapshot,
+            ),
+        }
+        self.encodings.release_steps(&mut context.env, is_recording);
+        let stepping =
+            (context.peers.iter()).filter(|(link, _)| self.step_supply.is_stepping(*link));
+        let unneeded_count = stepping.map(|(_, peer)| peer.checkpoint_count()).min();
+        let snapshot_count = self.catalog.get_intact_count();
+        (self.step_receiver).remove_steps(
+            &mut context.env,
+            unneeded_count.unwrap_or(u64::MAX),
+            snapshot_count,
+        );
+
+        let step_count = self.catalog.step_count();
+        let is_starving = context.peers.iter().any(|(link, peer)| {
+            peer.kind == LinkKind::Downstream
+                && peer.access == Access::Member
+                && peer
+                    .status
+                    .is_some_and(|status| status.checkpoint_count < step_count)
+                && !self.step_supply.is_stepping(link)
+        });
+        self.starving_since =
+            (is_starving && snapshot_count < step_count && self.step_receiver.is_accepting())
+                .then(|| self.starving_since.unwrap_or(context.env.now()));
+        if (self.starving_since).is_some_and(|since| context.env.is_due(since + MAX_STARVATION)) {
+            self.step_receiver.refuse_steps(&mut context.env);
+        }
     }
 
     pub fn describe_problems(&self) -> impl Iterator<Item = String> {
@@ -256,12 +425,16 @@ impl SnapshotManager {
     }
 
     /// Finds the newest certified snapshot, and moves the chain and the view to the committed one if needed.
-    pub fn install_snapshot(&mut self, context: &mut Context, member_updates: &MemberUpdates) {
+    pub fn install_snapshot(
+        &mut self,
+        context: &mut Context,
+        subscriptions: &Subscriptions,
+        member_updates: &MemberUpdates,
+    ) {
         self.chain_filter
             .advance(context, &mut self.catalog, &mut self.downloader);
-        let is_awaited = self.uploader.uploads().is_snapshot_awaited();
         self.candidates
-            .collect_candidates(&self.catalog, &mut context.env, is_awaited);
+            .collect_candidates(&self.catalog, &mut context.env);
         self.certification
             .advance(context, &mut self.catalog, &mut self.candidates);
         self.candidates.select_copy_target(&self.catalog);
@@ -271,7 +444,15 @@ impl SnapshotManager {
         self.is_round_due = context.env.is_due(self.catalog.retry_at());
         self.migration
             .advance(context, &self.catalog, &mut self.candidates);
+        self.installation.protect_step(&mut self.step_receiver);
+        (self.step_receiver).advance(context, self.config);
+        // The outcomes of this node's entries arrive while the rows do.
+        let next_step = self.step_receiver.iter_active().next();
+        if let Some(chain) = next_step.and_then(|step| step.chain.as_ref()) {
+            self.outcome_repair.prefetch_outcomes(context, chain);
+        }
         if self.is_round_due {
+            let site_count = (self.step_supply).find_least_count(&context.peers, subscriptions);
             self.installation.advance(
                 context,
                 |context, chain| {
@@ -281,6 +462,7 @@ impl SnapshotManager {
                 &mut self.catalog,
                 &mut self.candidates,
                 &self.downloader,
+                (&mut self.step_receiver, site_count),
             );
         }
     }
@@ -315,8 +497,7 @@ impl SnapshotManager {
     /// Tells the view which checkpoints to expect.
     pub fn report_replication_state(&self, context: &Context, is_quorum_expected: bool) {
         let awaits_snapshot = self
-            .downloader
-            .get_fast_forward_target(&context.storage, &self.catalog)
+            .get_fast_forward_target_count(&context.storage)
             .is_some()
             || self.installation.is_view_behind();
         self.view.set_replication_state(get_replication_state(
@@ -336,6 +517,9 @@ impl SnapshotManager {
     ) -> PausedLinks {
         self.downloader
             .decode_rows(&mut context.peers, &self.catalog, &mut context.env);
+        let is_confirmer = context.storage.is_confirmer(&context.env.key());
+        let forecast = is_confirmer.then(|| self.uploader.compute_forecast(context));
+        self.supply_steps(context, (subscriptions, exchange), forecast.as_ref());
         let mut offers = select_offers(
             &context.storage,
             &self.catalog,
@@ -353,6 +537,7 @@ impl SnapshotManager {
             (subscriptions, exchange),
             &mut self.catalog,
             offers,
+            (forecast, &self.step_supply.list_planned_links()),
         );
         let paused = context.peers.iter().filter(|(link, peer)| {
             self.uploader.uploads().is_replay_paused(*link)
@@ -369,6 +554,7 @@ impl SnapshotManager {
                 *link,
             );
         }
+        self.step_supply.pause_links(&mut paused);
         paused
     }
 
@@ -581,6 +767,18 @@ impl SnapshotManager {
                     .finish_decoding(context, &mut self.catalog, result, job)
             }
             Outcomes(output) => self.outcome_repair.finish_job(&mut context.env, output),
+            Step(StepJobOutput::Recorded(result)) => self.recorder.finish_job(result),
+            Step(StepJobOutput::Encoded(key, result)) => {
+                if let Err(error) = self.encodings.finish_job(&mut context.env, key, result) {
+                    tracing::warn!(
+                        "cannot encode a step, so its differences are discarded: {error}"
+                    );
+                    self.recorder.discard_differences();
+                }
+            }
+            Step(StepJobOutput::Decoded(serial, result)) => {
+                (self.step_receiver).finish_decoding(&mut context.env, serial, result)
+            }
             Migration(result) => {
                 self.migration
                     .finish_job(context, &self.catalog, &mut self.candidates, result)
@@ -594,6 +792,7 @@ impl SnapshotManager {
                 .downloader
                 .get_fast_forward_target(storage, &self.catalog)
                 .is_some(),
+            has_pending_step: self.step_receiver.iter_active().next().is_some(),
             needs_base: self.downloader.needs_base(storage, peers, &self.candidates),
             has_unstored_request: self
                 .uploader

@@ -169,17 +169,18 @@ impl OutcomeRepair {
         });
     }
 
+    /// Requests the outcomes of the own entries that the fast-forward to `chain` skips, once.
+    pub fn prefetch_outcomes(&mut self, context: &Context, chain: &ChainState) {
+        let requested_count = (self.skipped.as_ref()).map(|skipped| skipped.checkpoint_count);
+        if requested_count != Some(chain.checkpoint_count()) {
+            self.request_skipped_outcomes(&context.storage, &context.env, chain);
+        }
+    }
+
     /// Whether the fast-forward to `chain` waits for the outcomes of the own entries that it skips. A node without
     /// links keeps its old view until it has one, as it would if the download had ended a moment earlier.
     pub fn delay_installation(&mut self, context: &mut Context, chain: &ChainState) -> bool {
-        if self
-            .skipped
-            .as_ref()
-            .map(|skipped| skipped.checkpoint_count)
-            != Some(chain.checkpoint_count())
-        {
-            self.request_skipped_outcomes(&context.storage, &context.env, chain);
-        }
+        self.prefetch_outcomes(context, chain);
         let view = self.view.read(ViewKind::Confirmed);
         let is_missing = |range: &LogRange| {
             // The view applies the stored checkpoints meanwhile.
@@ -209,8 +210,8 @@ impl OutcomeRepair {
     }
 
     pub fn advance(&mut self, context: &mut Context, catalog: &Catalog, retained_entry_count: u64) {
-        // Only a node with a snapshot has skipped or pruned anything.
-        if catalog.committed().is_none() {
+        // Only a node with a snapshot or a step has skipped or pruned anything.
+        if catalog.committed().is_none() && catalog.step_count() == 0 && self.skipped.is_none() {
             return;
         }
         let passed = (self.skipped)

@@ -126,7 +126,7 @@ impl Uploader {
         codec::encode(&self.bases)
     }
 
-    fn compute_forecast(&mut self, context: &Context) -> Forecast {
+    pub fn compute_forecast(&mut self, context: &Context) -> Forecast {
         let (chain, history) = (context.storage.chain(), context.storage.history());
         let (entry_rate, byte_rate) = self.growth_meter.measure_rates(
             context.env.now(),
@@ -150,11 +150,11 @@ impl Uploader {
         (subscriptions, exchange): (&Subscriptions, &EntryExchange),
         catalog: &mut Catalog,
         offers: Offers,
+        (forecast, step_links): (Option<Forecast>, &BTreeMap<LinkId, bool>),
     ) {
         let expiry_time = self.uploads.release_expired(context.env.now());
         context.env.wake_at(expiry_time);
         let is_confirmer = context.storage.is_confirmer(&context.env.key());
-        let forecast = is_confirmer.then(|| self.compute_forecast(context));
         let history = context.storage.history();
         let inventory = Inventory {
             newest: offers.newest.as_ref(),
@@ -162,6 +162,7 @@ impl Uploader {
             fast_forward_target: offers.fast_forward_target.as_ref(),
             bases: Some(&self.bases),
             forecast: forecast.as_ref(),
+            step_links: Some(step_links),
         };
         let estimate_bytes = |indexes: Range<u64>| {
             (indexes.start >= history.get_first_index())

@@ -29,7 +29,7 @@ fn open_hub() -> (Fixture, SnapshotManager) {
 /// Runs one round and its jobs. Returns what waits for a sync.
 fn run_round(node: &mut Fixture, snapshots: &mut SnapshotManager) -> Option<Waiter> {
     let context = &mut node.context;
-    snapshots.install_snapshot(context, &MemberUpdates::default());
+    snapshots.install_snapshot(context, &Default::default(), &MemberUpdates::default());
     snapshots.store_snapshots(context, &HistoryRepair::default());
     loop {
         if let Some(Event::SyncRequired { waiter, .. }) = context.env.poll_event() {

@@ -32,9 +32,9 @@ pub(super) struct Timeline {
     pub anchor_count: u64,
     pub leader_change_count: u64,
     leader: Option<NodeId>,
-    /// For each node that stores a snapshot ahead of its view, that snapshot's length and when it was first seen.
+    /// For each node that stores a snapshot or a step ahead of its view, the resulting length and when it was first seen.
     stored_snapshots: BTreeMap<NodeId, (u64, Duration)>,
-    /// The longest time that a view stayed behind a stored snapshot.
+    /// The longest time that a view stayed behind a stored snapshot or step.
     pub max_installation_delay: Duration,
 }
 
@@ -104,8 +104,11 @@ impl Timeline {
     fn record_snapshots(&mut self, cluster: &Cluster) {
         for node in cluster.config.hub_count..cluster.nodes.len() {
             let view_length = get_confirmed_length(cluster, node);
-            let stored_length =
-                (cluster.get_status(node)).map_or(0, |status| status.snapshot_length);
+            let stored_length = (cluster.get_status(node)).map_or(0, |status| {
+                let step = (status.snapshot_download)
+                    .filter(|step| step.stored_chunk_count == step.chunk_count);
+                (status.snapshot_length).max(step.map_or(0, |step| step.confirmed_length))
+            });
             let (length, since) =
                 *(self.stored_snapshots.entry(node)).or_insert((stored_length, self.now));
             self.max_installation_delay = self.max_installation_delay.max(self.now - since);

@@ -106,7 +106,7 @@ fn return_camps(
 }
 
 #[test]
-fn camps_that_return_together_take_one_step_and_keep_their_receipts() -> TestResult {
+fn camps_that_return_together_take_steps_and_keep_their_receipts() -> TestResult {
     const CAMP_COUNT: usize = 10;
     let mut cluster = start_camps(CAMP_COUNT)?;
     let merge = return_camps(&mut cluster, CAMP_COUNT, CAMP_COUNT, (30, 0))?;
@@ -122,7 +122,15 @@ fn camps_that_return_together_take_one_step_and_keep_their_receipts() -> TestRes
         merge.duration
     );
     for camp in 1..=CAMP_COUNT {
-        assert_eq!(count_fast_forwards(&cluster, camp), 1, "camp {camp}");
+        // Steps are at least 2 s apart, but for the last.
+        let (step_count, max_count) = (
+            count_fast_forwards(&cluster, camp),
+            merge.duration.as_secs() / 2 + 1,
+        );
+        assert!(
+            (2..=max_count).contains(&step_count),
+            "camp {camp}: {step_count} steps"
+        );
     }
     finish_scenario(&mut cluster)
 }

@@ -460,6 +460,8 @@ fn a_repaired_device_regains_recent_history_that_starts_within_a_checkpoint() ->
 fn start_with_lagging_view() -> Result<(Cluster, WriteId), Violation> {
     let mut config = create_config(1);
     config.view.step_entry_count = 4;
+    // With steps, the device would stop storing checkpoints once its view lags.
+    config.snapshots.uses_steps = false;
     let mut cluster = start_cluster_with(config)?;
     cluster.converge()?;
     cluster.set_view_delay(DEVICE, Duration::from_secs(2));

@@ -34,6 +34,8 @@ impl Topic {
     pub const IMPORT_NOTICE: Self = Self(9);
     /// Pauses of uploads, and the size of each confirmer's backlog.
     pub const ADMISSION: Self = Self(10);
+    /// Steps of rows.
+    pub const STEPS: Self = Self(12);
     /// Decisions, urgent rows and removals, ahead of their checkpoints.
     pub const BULLETIN: Self = Self(15);
 }

@@ -2,6 +2,15 @@
 
 use std::{collections::VecDeque, ops::Range, time::Duration};
 
+use crate::replication::LinkEstimate;
+
+/// The forecast covers at most this much of the backlog.
+pub(super) const MAX_FORECAST_DURATION: Duration = Duration::from_secs(60);
+/// A slow link carries entries in the bytes of their packs divided by this, but in no less than [`CODED_ENTRY_BYTES`] each.
+const MAX_CODED_ENTRY_DIVISOR: f64 = 2.0;
+const CODED_ENTRY_BYTES: f64 = 7.0;
+/// With fewer entries per second, the bytes of the history are mostly certificates, and show no entry's size.
+const MIN_BULK_ENTRY_RATE: f64 = 1_000.0;
 /// The rate is the greater of the averages over these periods. It therefore rises at once when a merge starts, and
 /// outlasts the election of another leader.
 const RATE_PERIODS: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(8)];
@@ -25,14 +34,65 @@ pub struct Forecast {
     pub snapshot_interval: u64,
 }
 
+/// What a link would have to carry as entries. Sizes are those on that link.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct LagEstimate {
+    /// The bytes of packs per byte on the link.
+    pub pack_divisor: f64,
+    /// The time until the backlog is confirmed.
+    pub seconds: f64,
+    /// The confirmed entries that were not sent.
+    pub entry_bytes: f64,
+    /// The entries that are confirmed within `seconds`.
+    pub backlog_bytes: f64,
+    /// The share of both that the subscriber does not store already.
+    pub missing_share: f64,
+    /// By how much the lag grows within `seconds`.
+    growth_bytes: f64,
+}
+
+impl LagEstimate {
+    /// What the link would still have to carry at the end of the backlog, if it lags by `entry_bytes` now.
+    pub fn forecast_bytes(&self, entry_bytes: f64) -> f64 {
+        entry_bytes * self.missing_share + self.growth_bytes
+    }
+}
+
 impl Forecast {
-    /// The seconds until the backlog is confirmed at the present rate, or `limit` if that is less.
-    pub(super) fn compute_remaining_seconds(&self, limit: Duration) -> f64 {
-        (self.backlog_count as f64 / self.entry_rate.max(1.0)).min(limit.as_secs_f64())
+    /// The lag of a subscriber that has not been sent `pack_bytes`, and stores `stored_entry_count` of those entries and
+    /// of the backlog.
+    pub(crate) fn estimate_lag(
+        &self,
+        estimate: LinkEstimate,
+        pack_bytes: u64,
+        stored_entry_count: u64,
+    ) -> LagEstimate {
+        let pack_entry_bytes = match self.entry_rate >= MIN_BULK_ENTRY_RATE {
+            true => (self.byte_rate / self.entry_rate).max(1.0),
+            false => CODED_ENTRY_BYTES * MAX_CODED_ENTRY_DIVISOR,
+        };
+        let pack_divisor = match estimate.is_slow() {
+            true => (pack_entry_bytes / CODED_ENTRY_BYTES).clamp(1.0, MAX_CODED_ENTRY_DIVISOR),
+            false => 1.0,
+        };
+        let seconds = (self.backlog_count as f64 / self.entry_rate.max(1.0))
+            .min(MAX_FORECAST_DURATION.as_secs_f64());
+        let byte_rate = self.byte_rate / pack_divisor;
+        let entry_count = pack_bytes as f64 / pack_entry_bytes + self.backlog_count as f64;
+        let missing_share = (1.0 - stored_entry_count as f64 / entry_count.max(1.0)).max(0.0);
+        let link_rate = (estimate.estimate_uplink_rate()).map_or(f64::INFINITY, |rate| rate as f64);
+        LagEstimate {
+            pack_divisor,
+            seconds,
+            entry_bytes: pack_bytes as f64 / pack_divisor,
+            backlog_bytes: byte_rate * seconds,
+            missing_share,
+            growth_bytes: (byte_rate * missing_share - link_rate).max(0.0) * seconds,
+        }
     }
 
     /// Whether the chain gives a snapshot after `confirmed_length`, within `seconds` at the present rate.
-    pub(super) fn expects_snapshot(&self, confirmed_length: u64, seconds: f64) -> bool {
+    pub(crate) fn expects_snapshot(&self, confirmed_length: u64, seconds: f64) -> bool {
         let expected_length = self.confirmed_length + (self.entry_rate * seconds).round() as u64;
         let interval = self.snapshot_interval.max(1);
         expected_length / interval > confirmed_length / interval

@@ -89,6 +89,7 @@ impl Supplier {
     /// Returns the checkpoint count and supply of each offer that results from having `snapshot`.
     fn offer(&mut self, snapshot: &SharedSnapshot) -> Vec<(u64, Supply)> {
         let inventory = Inventory {
+            step_links: None,
             newest: Some(snapshot),
             available: Some(snapshot),
             fast_forward_target: None,

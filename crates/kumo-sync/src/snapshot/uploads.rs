@@ -47,6 +47,8 @@ pub struct Inventory<'a> {
     pub bases: Option<&'a Bases>,
     /// The growth of the chain, if this node is a confirmer.
     pub forecast: Option<&'a Forecast>,
+    /// The links whose peers are supplied with steps if they lag, each with whether it gets or awaits one now.
+    pub step_links: Option<&'a BTreeMap<LinkId, bool>>,
 }
 
 impl<'a> Inventory<'a> {
@@ -107,9 +109,7 @@ struct Upload {
     lag: Option<Lag>,
     /// Whether it gets no checkpoints, because a snapshot that is yet to come will replace them.
     is_withheld: bool,
-    /// The checkpoint count of its last intermediate step. The checkpoints after that are not sent early.
-    intermediate_count: u64,
-    /// How many of the entries that it is counted as storing were confirmed before its last step.
+    /// How many of the entries that it is counted as storing were confirmed before its last snapshot.
     skipped_entry_count: u64,
     /// Until the peer has this checkpoint count, it gets snapshots instead of checkpoints.
     min_replayed_count: u64,
@@ -136,12 +136,9 @@ impl Uploads {
         })
     }
 
-    /// Whether a peer waits for a later snapshot, or will after the intermediate step that it is taking.
+    /// Whether a peer waits for a later snapshot.
     pub fn is_snapshot_awaited(&self) -> bool {
-        self.links.values().any(|upload| {
-            let lease_count = (upload.lease.as_ref()).map(|lease| lease.manifest.checkpoint_count);
-            upload.is_withheld || lease_count == Some(upload.intermediate_count)
-        })
+        self.links.values().any(|upload| upload.is_withheld)
     }
 
     /// The links whose peers get nothing until a later snapshot is certified.
@@ -154,17 +151,13 @@ impl Uploads {
         self.links.get(&link)?.offer.as_ref()
     }
 
-    /// The snapshot that `peer` is told to download on `link`, unless it waits for a plain chunk, or takes an intermediate
-    /// step. An empty device must have requested some chunks, since all devices of a new site are told until they have chosen a relay.
+    /// The snapshot that `peer` is told to download on `link`, unless it waits for a plain chunk.
+    /// An empty device must have requested some chunks, since all devices of a new site are told until they have chosen a relay.
     pub fn find_idle_recommendation(&self, link: LinkId, peer: &Peer) -> Option<&SharedSnapshot> {
         let upload = self.links.get(&link)?;
         let (snapshot, supply) = upload.offer.as_ref()?;
         let is_downloader = upload.has_ever_requested || peer.checkpoint_count() > 0;
-        let is_last_step = snapshot.manifest.checkpoint_count != upload.intermediate_count;
-        (*supply == Supply::Recommended
-            && upload.requested.is_empty()
-            && is_downloader
-            && is_last_step)
+        (*supply == Supply::Recommended && upload.requested.is_empty() && is_downloader)
             .then_some(snapshot)
     }
 
@@ -376,7 +369,9 @@ impl Uploads {
                     bytes as usize + peer.count_queued_bytes() >= peer.get_bulk_limit()
                 })
             };
+            let is_stepping = inventory.step_links.and_then(|links| links.get(&link));
             let is_planned = upload.is_streaming
+                && is_stepping.is_none()
                 && lease.is_none()
                 && next_index.is_some()
                 && peer.kind != LinkKind::Mesh
@@ -399,14 +394,17 @@ impl Uploads {
                 planner.select_delivery(&subscriber, upload.lag.get_or_insert(Lag::new(now)))
             });
             upload.record_delivery(link, delivery, inventory.available);
-            if matches!(delivery, Some(Delivery::Step | Delivery::IntermediateStep)) {
+            if delivery == Some(Delivery::Snapshot) {
                 upload.skipped_entry_count = count_stored_entries(link).confirmed_count;
             } else if (inventory.forecast)
                 .is_some_and(|forecast| peer_count >= forecast.checkpoint_count)
             {
                 upload.skipped_entry_count = 0;
             }
-            let offer = upload.select_offer(peer, peer_count, inventory, limits, &estimate_bytes);
+            let offer = match is_stepping {
+                Some(true) => (inventory.available).map(|snapshot| (snapshot, Supply::Available)),
+                _ => upload.select_offer(peer, peer_count, inventory, limits, &estimate_bytes),
+            };
             let is_fast_forward = offer.is_some_and(|(_, supply)| supply != Supply::Available);
             upload.is_streaming |= !is_fast_forward && next_index.is_some();
             upload
@@ -445,7 +443,7 @@ impl Uploads {
 }
 
 impl Upload {
-    /// Records a result of [`DeliveryPlanner::select_delivery`], whose step leads to `snapshot`.
+    /// Records a result of [`DeliveryPlanner::select_delivery`], whose download leads to `snapshot`.
     fn record_delivery(
         &mut self,
         link: LinkId,
@@ -453,17 +451,14 @@ impl Upload {
         snapshot: Option<&SharedSnapshot>,
     ) {
         let is_withheld = delivery == Some(Delivery::Withheld);
-        let is_step = matches!(delivery, Some(Delivery::Step | Delivery::IntermediateStep));
-        if std::mem::replace(&mut self.is_withheld, is_withheld) != is_withheld || is_step {
+        let is_snapshot = delivery == Some(Delivery::Snapshot);
+        if std::mem::replace(&mut self.is_withheld, is_withheld) != is_withheld || is_snapshot {
             let delivery = delivery.unwrap_or(Delivery::Entries);
             tracing::info!(?link, ?delivery, "changed the delivery to a subscriber");
         }
         self.lag.take_if(|_| delivery.is_none());
-        if let Some(snapshot) = snapshot.filter(|_| is_step) {
+        if let Some(snapshot) = snapshot.filter(|_| is_snapshot) {
             self.min_replayed_count = snapshot.manifest.checkpoint_count;
-            if delivery == Some(Delivery::IntermediateStep) {
-                self.intermediate_count = self.min_replayed_count;
-            }
         }
     }
 

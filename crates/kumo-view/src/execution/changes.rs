@@ -13,6 +13,8 @@ const TYPICAL_ROW_BYTES: usize = 64;
 pub(crate) struct RowChanges {
     pub layer: Layer,
     pub hash_change: AdditiveHash,
+    /// The keys whose rows changed, and then got their first value again.
+    pub restored_keys: Vec<Box<[u8]>>,
 }
 
 /// The slots that changed since the last layer was built, with their values at that time.
@@ -71,7 +73,7 @@ impl ChangeTracker {
         mut sorted: Vec<SlotId>,
         get_value: impl Fn(SlotId) -> Value,
     ) -> RowChanges {
-        let mut hash_change = AdditiveHash::default();
+        let (mut hash_change, mut restored_keys) = (AdditiveHash::default(), Vec::new());
         let get_slot = |index| self.changed.get(index).map(|access: &Access| access.slot);
         for (index, &Access { slot, before }) in self.changed.iter().enumerate() {
             table.prefetch_keys(index, get_slot);
@@ -80,7 +82,10 @@ impl ChangeTracker {
                 table.prefetch_value(later.before);
             }
             match table.are_equal(before, get_value(slot)) {
-                true => drop(take_bit(&mut self.is_changed, slot)),
+                true => {
+                    take_bit(&mut self.is_changed, slot);
+                    restored_keys.push(table.get_key(slot).into());
+                }
                 false => hash_change += table.hash_change(slot, before, get_value(slot)),
             }
         }
@@ -89,7 +94,11 @@ impl ChangeTracker {
         others.retain(|&slot| take_bit(&mut self.is_changed, slot));
         table.sort_slots(&mut others);
         let layer = build_layer(table, [&sorted, &others], get_value);
-        RowChanges { layer, hash_change }
+        RowChanges {
+            layer,
+            hash_change,
+            restored_keys,
+        }
     }
 }
 

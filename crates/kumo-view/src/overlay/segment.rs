@@ -122,8 +122,10 @@ impl Segment {
             };
             let (mut old, mut new) = (before, before);
             let (mut old_hash, mut new_hash) = (before_hash, before_hash);
+            let mut is_written = false;
             for _ in 0..read_varint(input)? {
                 let (offset, value) = (read_varint(input)?, read_value(input)?);
+                is_written |= (from as u64..to as u64).contains(&offset);
                 if offset < from as u64 {
                     (old, old_hash) = (value, None);
                 }
@@ -138,6 +140,8 @@ impl Segment {
                 changes.hash_change +=
                     AdditiveHash::from_change(key, old, new) - old_hash.unwrap_or_default();
                 changes.layer.push(key, new);
+            } else if is_written {
+                changes.restored_keys.push(key.into());
             }
         }
         Ok(Some(changes))

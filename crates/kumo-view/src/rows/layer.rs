@@ -208,7 +208,11 @@ impl Layer {
 pub(crate) struct LayerList(Vec<Arc<Layer>>);
 
 impl LayerList {
-    pub fn push(&mut self, mut layer: Layer) {
+    pub fn push(&mut self, layer: Layer) {
+        self.push_shared(Arc::new(layer));
+    }
+
+    pub fn push_shared(&mut self, mut layer: Arc<Layer>) {
         if layer.rows.is_empty() {
             return;
         }
@@ -217,9 +221,9 @@ impl LayerList {
             older.row_count() <= MERGE_RATIO * layer.row_count()
                 && older.row_count() < LARGE_LAYER_ROWS
         }) {
-            layer = Layer::merge(&older, &layer);
+            layer = Arc::new(Layer::merge(&older, &layer));
         }
-        self.0.push(Arc::new(layer));
+        self.0.push(layer);
         self.limit_layer_count();
     }
 

@@ -2,7 +2,9 @@
 
 mod builder;
 mod changed_ranges;
+mod recording;
 mod staging;
+mod step;
 #[cfg(test)]
 mod tests;
 
@@ -14,8 +16,12 @@ use parking_lot::{Mutex, RwLock};
 
 pub use self::builder::{BuiltRows, RowChunkBuilder};
 pub(crate) use self::changed_ranges::ChangedRanges;
+pub(crate) use self::recording::Recordings;
+pub use self::recording::{ChangeVisitor, ViewChanges};
 pub use self::staging::SnapshotPart;
 pub(crate) use self::staging::Staging;
+pub(crate) use self::step::commit_step;
+pub use self::step::{ChangeSink, ChangeSource, StepImport};
 use crate::{
     AdditiveHash, ConfirmedPoint, RowVisitor, Rows, ViewError,
     confirmed::ConfirmedView,
@@ -55,6 +61,18 @@ pub struct ConfirmedCapture {
     pub(crate) changes: Arc<Mutex<ChangedRanges>>,
     /// From [`ChangedRanges::record_capture`].
     pub(crate) number: u64,
+}
+
+impl ConfirmedCapture {
+    /// Calls `visit(index, value)` once for each `keys[index]` that has a row. `keys` must ascend.
+    pub fn get_sorted(
+        &self,
+        keys: &[&[u8]],
+        visit: &mut dyn FnMut(usize, &[u8]),
+    ) -> Result<(), ViewError> {
+        let rows = self.rows.read().clone();
+        rows.get_sorted(keys, visit)
+    }
 }
 
 impl Rows for ConfirmedCapture {

@@ -204,6 +204,7 @@ impl ViewWorker {
         now: Duration,
     ) -> Result<(), ViewError> {
         self.discard_replaced_entries();
+        self.restart_recording();
         let entries = &batch.entries;
         // A failure leaves the confirmed view in the middle of the batch.
         self.needs_reload = true;
@@ -243,8 +244,22 @@ impl ViewWorker {
                 || batch.is_capture_due)
         {
             observer.handle_capture(self.confirmed.capture_rows());
+            if let Some(changes) = self.confirmed.take_recording() {
+                self.shared.recordings.lock().push_changes(changes);
+            }
+            self.restart_recording();
         }
         self.enforce_budgets(now)
+    }
+
+    /// Starts to record the changes of the confirmed view, unless that is disabled or in progress.
+    pub(super) fn restart_recording(&mut self) {
+        let mut recordings = self.shared.recordings.lock();
+        recordings.open_count = (recordings.is_enabled).then(|| self.confirmed.start_recording());
+        if !recordings.is_enabled {
+            self.confirmed.take_recording();
+            recordings.finished.clear();
+        }
     }
 
     /// Discards the overlay if a fork may have replaced one of its entries, since it knows them by id.

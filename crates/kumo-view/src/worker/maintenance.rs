@@ -1,11 +1,14 @@
 //! Flushing, compaction and the release of memory. See `journal/views/view-flush.md`.
 
-use std::time::Duration;
+use std::{ops::RangeInclusive, time::Duration};
 
 use kumo_store::view_store::ViewStoreError;
 
 use super::{Step, ViewWorker};
-use crate::{SnapshotPart, StoreJob, ViewError, rows::LayerList};
+use crate::{
+    ChangeSource, ConfirmedPoint, SnapshotPart, StoreJob, ViewError, rows::LayerList,
+    snapshot::commit_step,
+};
 
 /// The view is idle once it has applied fewer than [`BUSY_ENTRY_COUNT`] entries for this long.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(4);
@@ -135,6 +138,29 @@ impl ViewWorker {
         }
         self.confirmed.store_owner_mut().stage_part(part);
         Ok(())
+    }
+
+    /// Applies a step, and returns whether it did. See [`StepImport`](crate::StepImport).
+    pub(super) fn install_step(
+        &mut self,
+        start_counts: RangeInclusive<u64>,
+        point: &ConfirmedPoint,
+        read_changes: ChangeSource,
+        now: Duration,
+    ) -> Result<bool, ViewError> {
+        if !start_counts.contains(&self.confirmed.point().checkpoint_count)
+            || !self.is_history_durable()
+        {
+            return Ok(false);
+        }
+        self.confirmed.store_mut();
+        self.collect_job(now)?;
+        if self.confirmed.unflushed_bytes() > 0 {
+            self.confirmed.flush()?;
+        }
+        commit_step(&mut self.confirmed, point, read_changes)?;
+        self.record_installation(point.checkpoint_count);
+        Ok(true)
     }
 
     /// Keeps the confirmed view within its budgets, between batches.

@@ -168,6 +168,7 @@ impl ViewWorker {
         if self.needs_reload {
             self.read_ahead.clear();
             self.confirmed.reload()?;
+            self.restart_recording();
             self.overlay.reset(&self.confirmed);
             self.maintenance.record_reload();
             (self.needs_reload, self.legacy_rules_version) = (false, None);
@@ -225,16 +226,21 @@ impl ViewWorker {
                     import.keeps_outcomes || is_legacy,
                 );
                 if result.is_ok() {
-                    self.maintenance.installed_count = import.point.checkpoint_count;
-                    self.status.flushed_checkpoint_count = import.point.checkpoint_count;
-                    (self.status.needs_snapshot, self.status.needs_legacy_rows) = (false, false);
-                    self.overlay.expect_other_order();
-                    self.store_generation += 1;
-                    self.needs_reload = true;
-                    self.share_status();
+                    self.record_installation(import.point.checkpoint_count);
                 }
                 (import.handle_result)(result);
                 self.shared.notify_listener();
+            }
+            Command::InstallStep(import) => {
+                let result =
+                    self.install_step(import.start_counts, &import.point, import.read_changes, now);
+                (import.handle_result)(result);
+                self.shared.notify_listener();
+            }
+            Command::Capture(handle_capture) => {
+                handle_capture(self.confirmed.capture_rows());
+                self.shared.notify_listener();
+                return Ok(());
             }
             Command::ImportOutcomes(first, outcomes) => {
                 // Outcomes past the confirmed end are saved with the snapshot that confirms them.
@@ -282,6 +288,17 @@ impl ViewWorker {
         Ok(())
     }
 
+    /// Records that the store has the rows of a snapshot or a step at `checkpoint_count`.
+    fn record_installation(&mut self, checkpoint_count: u64) {
+        self.maintenance.installed_count = checkpoint_count;
+        self.status.flushed_checkpoint_count = checkpoint_count;
+        (self.status.needs_snapshot, self.status.needs_legacy_rows) = (false, false);
+        self.overlay.expect_other_order();
+        self.store_generation += 1;
+        self.needs_reload = true;
+        self.share_status();
+    }
+
     fn retry_later(&mut self, now: Duration) -> Step {
         self.retry_deadline = Some(now + RETRY_INTERVAL);
         Step::Idle {
@@ -324,6 +341,7 @@ impl ViewWorker {
 
     fn share_status(&mut self) {
         self.status.applied_checkpoint_count = self.confirmed.point().checkpoint_count;
+        self.status.applied_length = self.confirmed.point().digest.length;
         if !self.needs_reload {
             self.status.flushed_checkpoint_count = self.confirmed.flushed_checkpoint_count();
         }

@@ -24,8 +24,6 @@ struct Case {
     confirmed_length: u64,
     backlog_count: u64,
     entry_rate: u64,
-    /// The bytes by which the snapshot exceeds the base.
-    new_row_bytes: u64,
 }
 
 const MERGE_START: Case = Case {
@@ -35,7 +33,6 @@ const MERGE_START: Case = Case {
     confirmed_length: 100_000,
     backlog_count: 9_300_000,
     entry_rate: 300_000,
-    new_row_bytes: 0,
 };
 const MERGE_MIDDLE: Case = Case {
     snapshot_length: 4_194_304,
@@ -74,7 +71,7 @@ impl Case {
         let mut snapshot = create_snapshot(self.snapshot_length);
         let mut base = create_snapshot(0);
         Arc::make_mut(&mut snapshot).byte_count = 4_000_000;
-        Arc::make_mut(&mut base).byte_count = 4_000_000 - self.new_row_bytes;
+        Arc::make_mut(&mut base).byte_count = 4_000_000;
         let planner = DeliveryPlanner {
             now: Duration::from_secs(lag_seconds),
             forecast: &Forecast {
@@ -132,35 +129,12 @@ fn a_camp_takes_only_the_last_snapshot_of_a_merge_that_rewrites_its_rows() {
     for link in [FIELD, BGAN] {
         let actual =
             [MERGE_MIDDLE, paused, MERGE_END, certified].map(|case| case.select_delivery(link));
-        assert_eq!(actual, [Withheld, Withheld, Withheld, Step].map(Some));
+        assert_eq!(actual, [Withheld, Withheld, Withheld, Snapshot].map(Some));
     }
 }
 
 #[test]
-fn a_camp_downloads_new_rows_during_a_merge_unless_they_are_few_or_it_is_about_to_end() {
-    for (snapshot_length, new_row_bytes, expected) in [
-        (1_048_576, 1_000_000, Withheld),
-        (1_048_576, 3_000_000, IntermediateStep),
-        (4_194_304, 2_000_000, IntermediateStep),
-        (8_388_608, 3_000_000, Withheld),
-    ] {
-        let case = Case {
-            snapshot_length,
-            confirmed_length: snapshot_length + 200_000,
-            backlog_count: 9_200_000 - snapshot_length,
-            new_row_bytes,
-            ..MERGE_START
-        };
-        assert_eq!(
-            case.select_delivery(FIELD),
-            Some(expected),
-            "snapshot_length {snapshot_length}"
-        );
-    }
-}
-
-#[test]
-fn a_camp_takes_a_step_once_it_can_follow_the_rest_of_the_backlog() {
+fn a_camp_takes_a_snapshot_once_it_can_follow_the_rest_of_the_backlog() {
     let last_upload = Case {
         snapshot_length: 9_043_968,
         confirmed_length: 9_060_000,
@@ -168,7 +142,7 @@ fn a_camp_takes_a_step_once_it_can_follow_the_rest_of_the_backlog() {
         entry_rate: 28_000,
         ..MERGE_START
     };
-    assert_eq!(last_upload.select_delivery(FIELD), Some(Step));
+    assert_eq!(last_upload.select_delivery(FIELD), Some(Snapshot));
     assert_eq!(last_upload.select_delivery(BGAN), Some(Withheld));
 }
 
@@ -201,7 +175,7 @@ fn the_entries_that_a_camp_has_uploaded_are_no_lag() {
 
 #[test]
 fn no_announced_backlog_withholds_checkpoints_for_more_than_a_minute() {
-    for (snapshot_length, expected) in [(4_194_304, IntermediateStep), (0, Entries)] {
+    for (snapshot_length, expected) in [(4_194_304, Snapshot), (0, Entries)] {
         let case = Case {
             snapshot_length,
             backlog_count: 1 << 30,

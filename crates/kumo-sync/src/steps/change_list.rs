@@ -1,0 +1,169 @@
+//! Changed rows by ascending key, and their byte format.
+
+use kumo_compress::{Change, MAX_PIECE_BYTES};
+use kumo_log::{
+    DecodeError,
+    codec::{check_limit, read_bytes, read_varint, write_varint},
+};
+use kumo_store::view_store::MAX_KEY_BYTES;
+
+const COMPRESSION_LEVEL: i32 = 1;
+
+/// Changed rows in one buffer.
+#[derive(Debug, Default)]
+pub struct ChangeList {
+    bytes: Vec<u8>,
+    rows: Vec<RowLocation>,
+}
+
+/// The key, the value and the base value of a row follow each other in the buffer.
+#[derive(Clone, Copy, Debug)]
+struct RowLocation {
+    /// The start of each, and the end of the last.
+    offsets: [u32; 4],
+    has_value: bool,
+    has_base: bool,
+    is_base_known: bool,
+}
+
+impl ChangeList {
+    /// The number of rows.
+    pub fn len(&self) -> usize {
+        self.rows.len()
+    }
+
+    /// Whether there is no row.
+    pub fn is_empty(&self) -> bool {
+        self.rows.is_empty()
+    }
+
+    /// The bytes of all keys and values.
+    pub(super) fn count_bytes(&self) -> usize {
+        self.bytes.len()
+    }
+
+    pub(super) fn clear(&mut self) {
+        self.bytes.clear();
+        self.rows.clear();
+    }
+
+    /// Appends a row.
+    #[inline]
+    pub(super) fn push(&mut self, change: Change<'_>) {
+        let start = self.bytes.len();
+        self.bytes.extend_from_slice(change.key);
+        self.push_values(start, change);
+    }
+
+    /// Appends the values of a row whose key is in the buffer from `start` on.
+    #[inline]
+    fn push_values(&mut self, start: usize, change: Change<'_>) {
+        let key_end = self.bytes.len();
+        (self.bytes).extend_from_slice(change.value.unwrap_or_default());
+        let value_end = self.bytes.len();
+        (self.bytes).extend_from_slice(change.base.unwrap_or_default());
+        self.rows.push(RowLocation {
+            offsets: [start, key_end, value_end, self.bytes.len()].map(|offset| offset as u32),
+            has_value: change.value.is_some(),
+            has_base: change.base.is_some(),
+            is_base_known: change.is_base_known,
+        });
+    }
+
+    /// The key of the row at `index`.
+    #[inline]
+    pub(super) fn get_key(&self, index: usize) -> &[u8] {
+        let [start, end, ..] = self.rows[index].offsets;
+        &self.bytes[start as usize..end as usize]
+    }
+
+    /// The row at `index`.
+    #[inline]
+    pub(super) fn get(&self, index: usize) -> Change<'_> {
+        let row = self.rows[index];
+        let [start, key_end, value_end, end] = row.offsets.map(|offset| offset as usize);
+        Change {
+            key: &self.bytes[start..key_end],
+            is_base_known: row.is_base_known,
+            base: row.has_base.then(|| &self.bytes[value_end..end]),
+            value: row.has_value.then(|| &self.bytes[key_end..value_end]),
+        }
+    }
+
+    /// The rows.
+    pub fn iter(&self) -> impl Iterator<Item = Change<'_>> {
+        (0..self.len()).map(|index| self.get(index))
+    }
+
+    /// Writes each key without the bytes that it shares with the previous one, then its value, and its base if `has_bases`.
+    pub(super) fn encode(&self, has_bases: bool) -> Vec<u8> {
+        let (mut output, mut previous_key) = (Vec::with_capacity(self.bytes.len()), &[][..]);
+        for change in self.iter() {
+            let pairs = previous_key.iter().zip(change.key);
+            let shared_length = pairs.take_while(|(left, right)| left == right).count();
+            write_varint(&mut output, shared_length as u64);
+            write_varint(&mut output, (change.key.len() - shared_length) as u64);
+            output.extend_from_slice(&change.key[shared_length..]);
+            write_value(&mut output, change.value);
+            if has_bases {
+                write_value(&mut output, change.base);
+            }
+            previous_key = change.key;
+        }
+        output
+    }
+
+    /// Replaces the rows by those of [`Self::encode`]. It does not check the order of their keys.
+    pub(super) fn decode(&mut self, mut input: &[u8], has_bases: bool) -> Result<(), DecodeError> {
+        self.clear();
+        let (input, mut previous_key) = (&mut input, 0..0);
+        while !input.is_empty() {
+            let shared_length =
+                check_limit("shared_length", read_varint(input)?, previous_key.len())?;
+            let suffix_length = check_limit(
+                "suffix_length",
+                read_varint(input)?,
+                MAX_KEY_BYTES - shared_length,
+            )?;
+            let start = check_limit("decoded_bytes", self.bytes.len() as u64, MAX_PIECE_BYTES)?;
+            (self.bytes).extend_from_within(previous_key.start..previous_key.start + shared_length);
+            (self.bytes).extend_from_slice(read_bytes(input, suffix_length as u64)?);
+            previous_key = start..self.bytes.len();
+            let change = Change {
+                key: &[],
+                value: read_value(input)?,
+                is_base_known: has_bases,
+                base: if has_bases { read_value(input)? } else { None },
+            };
+            self.push_values(start, change);
+        }
+        Ok(())
+    }
+}
+
+fn write_value(output: &mut Vec<u8>, value: Option<&[u8]>) {
+    write_varint(output, value.map_or(0, |value| value.len() as u64 + 1));
+    output.extend_from_slice(value.unwrap_or_default());
+}
+
+fn read_value<'a>(input: &mut &'a [u8]) -> Result<Option<&'a [u8]>, DecodeError> {
+    let length = read_varint(input)?.checked_sub(1);
+    length.map(|length| read_bytes(input, length)).transpose()
+}
+
+pub(super) fn compress_bytes(bytes: &[u8]) -> Vec<u8> {
+    zstd::bulk::compress(bytes, COMPRESSION_LEVEL).expect("zstd accepts any input")
+}
+
+/// Reverses [`compress_bytes`] of up to [`MAX_PIECE_BYTES`].
+pub(super) fn decompress_bytes(bytes: &[u8]) -> Result<Vec<u8>, DecodeError> {
+    let length = zstd::zstd_safe::get_frame_content_size(bytes)
+        .ok()
+        .flatten();
+    let length = check_limit(
+        "decompressed_bytes",
+        length.unwrap_or(u64::MAX),
+        MAX_PIECE_BYTES,
+    )?;
+    zstd::bulk::decompress(bytes, length).map_err(|_| DecodeError::Invalid("compressed rows"))
+}
