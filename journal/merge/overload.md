@@ -60,3 +60,5 @@ merge now, and what a pause of the majority and the loss of the leader with six 
 
 The third question is what limits the hubs' 250,000 entries per second: the window, one thread, or the sum of their work. With 15 hubs on 32 cores, each view thread waited
 for a core three times as long as it ran. The answer needs the 15 hubs' machines, but no camp's link: 300 devices share five machines.
+**That setup was wrong.** Camps on one machine reach each other, so they exchanged their backlogs during the outage, and filled its disk in the second run. In the first,
+unshaped downlinks made the hubs send 19 GB. It showed only that a hub's four cores are nearly all busy, and that its network thread then waits for one three times as long as it runs.
