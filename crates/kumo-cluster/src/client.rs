@@ -190,6 +190,8 @@ pub struct Status {
     pub staged_entry_count: u64,
     /// The confirmed entries that the view is known to lack. Release 0.4.0, which has no bulletins, does not report it.
     pub lag_entry_count: Option<u64>,
+    /// The last confirmed length at which this hub had nothing to reconcile. Release 0.4.0 does not report it.
+    pub reconciled_length: Option<u64>,
     /// The number of heads of the latest view.
     pub head_count: u64,
     /// The links that are up.

@@ -135,6 +135,9 @@ pub struct Status {
     /// On a hub, about how many unconfirmed entries the camps have announced to all hubs together. 0 on a device.
     #[serde(default)]
     pub fleet_backlog_count: u64,
+    /// On the hub that reconciles counts, the last confirmed length at which none was left to reconcile. Otherwise null.
+    #[serde(default)]
+    pub reconciled_length: Option<u64>,
     /// The unconfirmed entries that this node wrote.
     pub own_unconfirmed_count: u64,
     /// The entries that wait for their dependencies.
@@ -249,6 +252,7 @@ pub async fn collect_status(node: &Node, kind: ViewKind) -> ApiResult<(Status, L
         merges: replica.merges.into_iter().map(SiteMerge::from).collect(),
         own_unconfirmed_count: replica.own_unconfirmed_count,
         fleet_backlog_count: replica.fleet_backlog_count,
+        reconciled_length: node.get_reconciled_length(),
         staged_entry_count: replica.staged_entry_count,
         seconds_since_hub_contact: (replica.last_hub_contact_ms).map(|contact_ms| {
             node.read_wall_clock_ms().saturating_sub(contact_ms).max(0) as f64 / 1000.0

@@ -214,6 +214,11 @@ impl Node {
         self.transport().local_address()
     }
 
+    /// On the confirmer that reconciles, the last confirmed length at which nothing was left to reconcile.
+    pub fn get_reconciled_length(&self) -> Option<u64> {
+        *self.shared().reconciled_length.lock()
+    }
+
     /// Shifts the wall clock that the node stamps on its entries.
     pub fn set_clock_offset_ms(&self, offset_ms: i64) {
         self.shared().clock.set_offset_ms(offset_ms);

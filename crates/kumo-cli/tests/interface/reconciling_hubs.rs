@@ -141,6 +141,37 @@ fn a_reconcile_gives_each_count_the_variance_that_it_found() {
     assert!(history.to_string().contains("counted_at"), "{history}");
 }
 
+#[test]
+fn the_status_of_the_leader_says_when_the_stock_is_final() {
+    let hub = TestNode::start_founder();
+    hub.write_confirmed(&[build_receive("camp", "rice", 100)]);
+    let mut tablets = start_offline_tablets(&hub);
+    for (tablet, operation) in tablets.iter().zip([
+        build_issue("camp", "rice", 10),
+        build_count("camp", "rice", 90),
+    ]) {
+        advance_clocks(&[&hub, &tablets[0], &tablets[1]], 3600);
+        tablet.write(operation);
+    }
+    for tablet in &mut tablets {
+        tablet.reconnect(&hub);
+        tablet.wait_for_same_view(&hub);
+    }
+    wait_until("nothing is left to reconcile", || {
+        let status = hub.get("/v1/status").expect_ok();
+        status["reconciled_length"] == status["length"]
+    });
+    let row = &hub.get_items("/v1/stock?view=confirmed")[0];
+    assert_eq!(
+        (&row["quantity"], &row["needs_recount"]),
+        (&json!(90), &Value::Null)
+    );
+    assert_eq!(
+        tablets[0].get("/v1/status").expect_ok()["reconciled_length"],
+        Value::Null
+    );
+}
+
 #[track_caller]
 fn assert_notice(node: &TestNode, text: &str) {
     let notices = node.get("/v1/status").expect_ok()["notices"].to_string();

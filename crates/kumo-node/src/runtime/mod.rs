@@ -61,6 +61,8 @@ pub(crate) struct Shared {
     pub clock: Clock,
     pub hub_route: watch::Sender<kumo_replica::HubRoute>,
     pub local_index: local_index::LocalIndexProgress,
+    /// See [`Node::get_reconciled_length`](crate::Node::get_reconciled_length).
+    pub reconciled_length: Mutex<Option<u64>>,
     pub core_calls: CallCounter,
     pub sync_calls: CallCounter,
     pub disk_state: DiskState,

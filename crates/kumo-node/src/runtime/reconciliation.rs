@@ -101,6 +101,7 @@ pub(super) async fn run_reconcilers(client: &Arc<BackgroundClient>) {
             client.is_reconciling.store(true, Ordering::Relaxed);
             let result = Driver::new(client, reconciler, rules_version).run().await;
             client.is_reconciling.store(false, Ordering::Relaxed);
+            client.shared.reconciled_length.lock().take();
             if let Err(error) = result
                 && !client.shared.is_stopped()
             {
@@ -173,6 +174,9 @@ impl<'a> Driver<'a> {
                 );
                 self.pacer
                     .record_observation(now, self.read_time(), pending_count);
+                if due_at.is_none() {
+                    *self.client.shared.reconciled_length.lock() = Some(length);
+                }
             }
             if is_due(due_at) {
                 (observed, due_at) = (None, None);

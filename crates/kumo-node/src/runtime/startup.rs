@@ -207,6 +207,7 @@ fn open_shared_state(
         clock: Clock::open(data_path, clock_offset_ms),
         hub_route: watch::Sender::default(),
         local_index: Default::default(),
+        reconciled_length: Default::default(),
         view,
         history: storage.history().clone(),
         is_readable: false.into(),

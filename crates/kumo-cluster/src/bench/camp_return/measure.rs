@@ -21,6 +21,7 @@ use crate::names::{format_camp_name, parse_camp_index};
 use crate::output::print_step;
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
+const RECONCILED_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 impl Benchmark {
     /// Returns what was observed, also if the merge has failed.
@@ -45,7 +46,7 @@ impl Benchmark {
             .await?;
         let observe = async {
             cluster.supervise(self.wait_for_merge(&observer)).await?;
-            print_step("every peer has merged; waiting until the hubs are idle");
+            print_step("every peer has merged; waiting for the last reconcile");
             let finish = self.wait_until_final(&observer, probes);
             self.run_stage("the final stock", finish).await
         };
@@ -143,8 +144,8 @@ impl Benchmark {
         }
     }
 
-    /// Ends the fresh writes, and waits until every node has all that the hubs write afterwards. Returns `false` if the hubs
-    /// stay busy.
+    /// Ends the fresh writes, and waits until every node has all that the hubs write afterwards. Returns `false` if they
+    /// may write more.
     async fn wait_until_final(&self, observer: &Observer, probes: Probes) -> anyhow::Result<bool> {
         let cluster = &self.cluster;
         probes.finish().await?;
@@ -152,11 +153,28 @@ impl Benchmark {
             |&hub: &usize| observer.lock_recording().nodes[hub].is_running(read_unix_time());
         let hubs = Vec::from_iter(cluster.list_hubs().filter(is_running));
         let idle_timeout = Duration::from_secs(self.args.final_timeout_seconds.into());
-        let is_idle = wait_until_idle(cluster, hubs.clone(), idle_timeout).await?;
+        // Hubs stay busy with their indexes long after the last reconcile.
+        let is_idle = tokio::select! {
+            is_idle = wait_until_idle(cluster, hubs.clone(), idle_timeout) => is_idle?,
+            result = self.wait_until_reconciled(&hubs) => result.map(|()| true)?,
+        };
         let statuses = cluster.fetch_statuses(hubs).await?;
         let length = statuses.iter().map(|status| status.confirmed_length).max();
         (cluster.wait_for_confirmed_length(cluster.list_devices(), length.unwrap_or(0))).await?;
         Ok(is_idle)
+    }
+
+    /// Waits until the hub that reconciles has nothing to do at the greatest length of `hubs`.
+    async fn wait_until_reconciled(&self, hubs: &[usize]) -> anyhow::Result<()> {
+        let mut timer = interval(RECONCILED_POLL_INTERVAL);
+        loop {
+            timer.tick().await;
+            let statuses = self.cluster.fetch_statuses(hubs.to_vec()).await?;
+            let length = statuses.iter().map(|status| status.length).max();
+            if (statuses.iter()).any(|status| status.reconciled_length >= length) {
+                return Ok(());
+            }
+        }
     }
 
     /// Applies `--hub-cores` to every thread of every node.

@@ -78,7 +78,7 @@ pub struct ReturnArgs {
     /// Ends the run, with what it saw, if a peer has not merged this long after the heal.
     #[arg(long, default_value_t = 600)]
     merge_timeout_seconds: u32,
-    /// The longest wait after the merge until the hubs are idle. If they are not, the run has no `final_seconds`.
+    /// The longest wait after the merge for the last reconcile. If that takes longer, the run has no `final_seconds`.
     #[arg(long, default_value_t = 120)]
     final_timeout_seconds: u32,
     /// The limit for each of the other steps.

@@ -101,7 +101,7 @@ pub(super) struct Recording {
     pub fault_time: Option<f64>,
     /// The end of the observation.
     pub end_time: f64,
-    /// Whether the hubs were idle by then.
+    /// Whether the hubs had written their last reconcile by then.
     pub is_idle: bool,
     pub probes: Vec<ProbeRecord>,
     /// Whether the digests of all nodes were found equal.
