@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
-use kumo_replica::RequestError;
+use kumo_replica::{Request, RequestError};
 use kumo_view::{Shortage, ViewKind};
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -104,6 +104,8 @@ impl Node {
             (registration.get_or_insert_with(|| Registration::new(registry)))
                 .set_shortages(shortages.clone());
             while !shortages.is_empty() && Instant::now() < deadline {
+                // The repetitions reach the devices that link meanwhile.
+                drop(self.queue_request(Request::ShareSiteEntries));
                 sleep(POLL_INTERVAL).await;
                 shortages = self.list_shortages(&operations).await;
             }

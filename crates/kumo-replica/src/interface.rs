@@ -250,6 +250,8 @@ pub enum Request {
     /// Looks up the write that this disk has saved under an idempotency key, whatever its body. Answered with
     /// [`Reply::Written`], or with [`Reply::Done`] if there is no record of one.
     FindWrite(kumo_log::Hash),
+    /// Makes the devices in reach [exchange their unconfirmed entries](kumo_sync::replication::SharingRequest).
+    ShareSiteEntries,
     /// Answered with [`Reply::RepeatedWrites`].
     ListRepeatedWrites,
     /// Deletes an item of that list. Answered once durable.

@@ -61,8 +61,8 @@ struct SharesReport {
     first_issue_seconds: [f64; CAMP_COUNT],
     /// Until the hub has reserved the shares of all other sites too.
     division_seconds: f64,
-    /// The time of one request of each device of the last site, for a whole row.
-    whole_row_seconds: Vec<f64>,
+    /// The time of one request of each device for a whole row: at the first site, which has its uplink, and at the last.
+    whole_row_seconds: [Vec<f64>; CAMP_COUNT],
 }
 
 fn format_item(index: usize) -> String {
@@ -107,14 +107,17 @@ impl SharesArgs {
         });
         let measure = async |cluster: &_| self.measure(cluster).await;
         let report = run_on_new_cluster(config, self.timeout_seconds, measure)?;
+        let max_seconds = (report.whole_row_seconds.each_ref())
+            .map(|seconds| seconds.iter().copied().fold(0.0, f64::max));
         let text = format!(
             "{} protected rows were usable at the first site after {:.1} s, at the last after {:.1} s, and divided after {:.1} s. \
-             One device got a whole row within {:.2} s. Verified.",
+             One device got a whole row within {:.2} s with an uplink, and within {:.2} s without. Verified.",
             report.rows,
             report.first_issue_seconds[0],
             report.first_issue_seconds[1],
             report.division_seconds,
-            report.whole_row_seconds.iter().copied().fold(0.0, f64::max),
+            max_seconds[0],
+            max_seconds[1],
         );
         print_result(is_json, &report, &text)
     }
@@ -205,21 +208,28 @@ impl SharesArgs {
         )?;
 
         print_step(
-            "each device of the last site issues a whole row, just after it has lost its uplink",
+            "each device issues a whole row, at the last site just after the loss of its uplink",
         );
         let length = hub.get_digest().await?.length;
         cluster
             .wait_for_confirmed_length(cluster.list_nodes(), length)
             .await?;
-        cluster.get_emulator().set_partition(&[last_camp.to_vec()]);
-        let (site, mut whole_row_seconds) = (&sites[sites.len() - 1], Vec::new());
-        let mut receipts = Vec::new();
-        for (&node, &(item, lot)) in last_camp.iter().zip(&rows) {
-            let (client, start) = (cluster.get_client(node), Instant::now());
-            let issue = build_movement("issue", site, item, lot, ROW_QUANTITY);
-            let receipt: Receipt = client.fetch_json(client.build_write(&issue, "")).await?;
-            receipts.push((client, receipt));
-            whole_row_seconds.push(start.elapsed().as_secs_f64());
+        let (mut whole_row_seconds, mut receipts) = ([Vec::new(), Vec::new()], Vec::new());
+        for (camp, seconds) in [first_camp, last_camp]
+            .into_iter()
+            .zip(&mut whole_row_seconds)
+        {
+            if camp == last_camp {
+                cluster.get_emulator().set_partition(&[camp.to_vec()]);
+            }
+            for (&node, &(item, lot)) in camp.iter().zip(&rows) {
+                let (client, start) = (cluster.get_client(node), Instant::now());
+                let site = &cluster.get_nodes()[node].site;
+                let issue = build_movement("issue", site, item, lot, ROW_QUANTITY);
+                let receipt: Receipt = client.fetch_json(client.build_write(&issue, "")).await?;
+                receipts.push((client, receipt));
+                seconds.push(start.elapsed().as_secs_f64());
+            }
         }
 
         print_step("verifying the stock");
@@ -240,7 +250,7 @@ impl SharesArgs {
             .filter_map(|row| row["quantity"].as_u64())
             .sum();
         let expected_quantity =
-            (row_count - last_camp.len()) as u64 * ROW_QUANTITY - CAMP_COUNT as u64;
+            (row_count - devices.len()) as u64 * ROW_QUANTITY - CAMP_COUNT as u64;
         ensure!(
             quantity == expected_quantity,
             "the stock is {quantity}; expected {expected_quantity}"

@@ -6,7 +6,7 @@ use kumo_log::{
     codec::{self, MemoryLimit},
 };
 use kumo_sync::{
-    replication::{Access, Message, Topic, TopicMessage},
+    replication::{Access, Message, SharingRequest, Topic, TopicMessage},
     snapshot::SnapshotMessage,
     topology::LinkId,
 };
@@ -147,6 +147,18 @@ impl Replica {
         }
     }
 
+    /// A confirmer confirms the entries of its devices instead.
+    pub(super) fn share_site_entries(&mut self, source: Option<LinkId>, request: SharingRequest) {
+        let context = &mut self.context;
+        if context.storage.has_chain()
+            && let confirmers = &context.storage.chain().confirmers().keys
+            && !confirmers.contains(&context.env.key())
+        {
+            (context.peers).share_site_entries(context.env.now(), source, request, confirmers);
+            context.env.wake_now();
+        }
+    }
+
     fn route_topic(&mut self, link: LinkId, topic: Topic, body: Bytes) -> Result<(), DecodeError> {
         let limit = self.get_link_memory_limit(link);
         let context = &mut self.context;
@@ -186,6 +198,9 @@ impl Replica {
             }
             Topic::BULLETIN if is_participant => {
                 self.bulletins.handle_message(context, link, body.decode()?)
+            }
+            Topic::SITE_SHARING if is_participant => {
+                self.share_site_entries(Some(link), body.decode()?)
             }
             Topic::HISTORY_GAP if is_participant => {
                 self.history_repair

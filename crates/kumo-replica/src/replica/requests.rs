@@ -99,6 +99,10 @@ impl Replica {
                     find_write(&context.storage, key).unwrap_or(Reply::Done),
                 ));
             }
+            Request::ShareSiteEntries => {
+                self.share_site_entries(None, Default::default());
+                Reply::Done
+            }
             Request::ListRepeatedWrites => {
                 Reply::RepeatedWrites(list_repeated_writes(&context.storage))
             }

@@ -310,3 +310,28 @@ fn a_hub_on_a_slow_uplink_uploads_its_backlog_once() {
         "the hub's upload is slower: {hub_seconds} s, and {device_seconds} s from a device"
     );
 }
+
+#[test]
+fn devices_with_a_quorum_exchange_their_entries_while_a_write_waits() -> TestResult {
+    for is_requested in [false, true] {
+        let mut cluster = start_camp(0)?;
+        let relay = find_uplink(&cluster)[0];
+        let devices = Vec::from_iter(DEVICES.into_iter().filter(|device| *device != relay));
+        // No checkpoint can carry the write, and the camp has yet to notice that.
+        cluster.stall_bulk_lane(find_uplink(&cluster)[1]);
+        if is_requested {
+            let reply = cluster.run_command(devices[0], kumo_replica::Request::ShareSiteEntries)?;
+            assert!(reply.is_ok());
+        }
+        let write = save_operations(&mut cluster, devices[1], &[PUT])?;
+        run_seconds(&mut cluster, 1)?;
+        assert!(get_status(&cluster, devices[0]).has_quorum);
+        assert_eq!(
+            find_receipt(&cluster, devices[0], write).is_some(),
+            is_requested
+        );
+        cluster.heal_network();
+        finish_scenario(&mut cluster)?;
+    }
+    Ok(())
+}

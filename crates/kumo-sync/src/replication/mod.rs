@@ -23,6 +23,7 @@ mod message;
 mod peers;
 mod probes;
 pub mod quotas;
+mod site_sharing;
 pub mod stored_logs;
 mod subscriptions;
 #[cfg(test)]
@@ -38,5 +39,6 @@ pub use message::{
 };
 pub use peers::{Access, ChainRelation, Peer, Peers, Transmit};
 pub use probes::{Probe, ProbeAnswer, ProbeCondition, ProbeReply, ProbeRouter};
+pub use site_sharing::SharingRequest;
 pub use subscriptions::{Subscriber, Subscriptions};
 pub use topic::{Topic, TopicMessage};

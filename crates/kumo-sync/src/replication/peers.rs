@@ -72,6 +72,8 @@ pub struct Peer {
     pub has_partial_bulk_message: bool,
     /// The number of complete bulk messages that have arrived.
     pub received_bulk_count: u64,
+    /// The end of the last [`SharingRequest`](super::SharingRequest) on the link.
+    pub(super) sharing_until: Duration,
     /// Its reported distance to a majority, and since when that is unchanged.
     stable_distance: (Option<u8>, Duration),
     /// The checkpoint count that the peer believes this node to have reached.
@@ -261,6 +263,7 @@ impl Peers {
             bulk_progress_at: Duration::ZERO,
             has_partial_bulk_message: false,
             received_bulk_count: 0,
+            sharing_until: Duration::ZERO,
             stable_distance: (None, now),
             reported_count: 0,
             is_subscribed: false,
@@ -322,7 +325,7 @@ impl Peers {
     }
 
     /// Whether the peer of `link` is to receive unconfirmed entries. They always flow towards and
-    /// between confirmers, and elsewhere only while they cannot be confirmed.
+    /// between confirmers, and elsewhere only while they cannot be confirmed, or a write waits for them.
     pub fn shares_entries_with(&self, link: LinkId) -> bool {
         self.get(link).is_some_and(|peer| {
             let has_no_quorum = self.local.quorum_distance.is_none()
@@ -330,7 +333,10 @@ impl Peers {
                     .status
                     .is_some_and(|status| status.quorum_distance.is_none());
             peer.access == Access::Member
-                && (peer.kind == LinkKind::Mesh || self.is_upward(link) || has_no_quorum)
+                && (peer.kind == LinkKind::Mesh
+                    || self.is_upward(link)
+                    || has_no_quorum
+                    || self.advanced_at < peer.sharing_until)
         })
     }
 

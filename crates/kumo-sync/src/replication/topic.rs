@@ -38,6 +38,8 @@ impl Topic {
     pub const STEPS: Self = Self(12);
     /// Decisions, urgent rows and removals, ahead of their checkpoints.
     pub const BULLETIN: Self = Self(15);
+    /// Devices exchange unconfirmed entries while a write waits for them.
+    pub const SITE_SHARING: Self = Self(23);
 }
 
 /// The type of the messages of one [`Topic`].
