@@ -21,7 +21,7 @@ def generate_options(generator, quantities):
         if generator.random() < 0.5:
             arrived = generator.choice([0, quantity // 2, quantity // 4, quantity, quantity + 3])
             options += ["--arrived", f"{item}={arrived}"]
-    for probability, option in (0.15, ["--arrived", "nets@=4"]), (0.5, ["--partial"]), (0.15, ["--site", "south"]):
+    for probability, option in (0.15, ["--arrived", "nets@=4"]), (0.5, ["--close"]), (0.15, ["--site", "south"]):
         options += option if generator.random() < probability else []
     return options
 

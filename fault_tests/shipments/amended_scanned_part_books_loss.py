@@ -1,7 +1,7 @@
 """Amending a partial delivery changes what is in transit, and books no loss (docs/console.md).
 
 A tablet without the dispatch scans a waybill of 100, and saves a part of 15 as 35. It then amends that part. The missing
-20 become a loss. With --control, the tablet has the dispatch.
+20 must stay in transit. With --control, the tablet has the dispatch.
 """
 
 from fault_tests.harness.clock_fleet import run_clock_scenario

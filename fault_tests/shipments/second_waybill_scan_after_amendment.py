@@ -36,7 +36,7 @@ def run_test(root):
     codes = hub.get_json("/v1/waybill", shipment=shipment["shipment"])["codes"]
     if not IS_CONTROL:
         hub.run_command("amend", json.loads(result.stdout)["id"], "--item", "rice", "--quantity", "38")
-    tablet.run_command("waybill", "receive", *codes, "--arrived", "rice=37")
+    tablet.run_command("waybill", "receive", *codes, "--arrived", "rice=37", "--close")
     tablet.set_connected(True)
     wait_for_convergence([hub, tablet])
     expected_stock = get_stock(tablet, "north")

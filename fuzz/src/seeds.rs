@@ -44,6 +44,8 @@ pub(crate) const OPERATIONS: [&str; 19] = [
     r#"{"type":"kv.put","key":"k","value":{"a": [1.50e1, "\ud83d\ude00\\"], "b": null}}"#,
     r#"{"type":"kv.transact","conditions":[{"key":"k","equals":{"b":null,"a":[15,"😀\\"]}}],"mutations":[]}"#,
     r#"{"type":"kv.transact","conditions":[{"key":"j","absent":true}],"mutations":[{"key":"j","add":2}]}"#,
+    r#"{"type":"kv.patch","key":"k","patch":{"a":{"b":null,"c":[1,{}]}}}"#,
+    r#"{"type":"shipment.receive","shipment":"h","from":"a","to":"b","site":"b","lines":[{"item":"rice","expected":5,"quantity":2,"sent":9}],"waybill":"7","closes":true}"#,
     r#"{"type":"batch","operations":[{"type":"kv.delete","key":"k"},{"type":"handoff.cancel","handoff":"h"}]}"#,
     r#"{"type":"conflict.resolve","id":"00000000000000000000000000000000:11"}"#,
 ];

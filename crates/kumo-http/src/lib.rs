@@ -9,6 +9,7 @@ mod client_stream;
 pub mod clock;
 mod conflict_groups;
 mod console;
+mod deliveries;
 mod entry_schema;
 mod error;
 mod error_codes;
@@ -90,6 +91,9 @@ fn list_routes() -> OpenApiRouter<ApiState> {
         .routes(routes!(waybills::draft_dispatch))
         .routes(routes!(waybills::draft_receipt))
         .routes(routes!(waybills::read_qr_codes))
+        .routes(routes!(deliveries::list_deliveries))
+        .routes(routes!(deliveries::get_delivery_note))
+        .routes(routes!(deliveries::draft_closure))
         .routes(routes!(stocktakes::get_stocktake_sheet))
         .routes(routes!(stocktakes::draft_stocktake))
         .routes(routes!(site_reports::draft_amendment))

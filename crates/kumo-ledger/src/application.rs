@@ -10,7 +10,7 @@ use kumo_view::{
 
 use crate::migration::{EARLIER_TABLES, LAST_PERIOD_WITH_EARLIER_ROWS};
 use crate::operation::{
-    Action, EARLIER_RULES_PERIOD, get_writer_period, is_known_duplicate, is_well_formed,
+    Action, EARLIER_RULES_PERIOD, Mutation, get_writer_period, is_known_duplicate, is_well_formed,
     visit_operations, visit_operations_under,
 };
 use crate::rows::{
@@ -200,7 +200,9 @@ impl Application for Ledger {
                 Action::Reserve { quantity, .. } => (*quantity, None),
                 Action::Decide(decision) => (decision.id.index, Some(&decision.id.log.0[..])),
                 Action::CreateTask { title, .. } => (0, Some(*title)),
-                Action::Mutate(mutation) => (0, Some(mutation.key)),
+                Action::Mutate(Mutation { key, .. }) | Action::PatchValue { key, .. } => {
+                    (0, Some(*key))
+                }
                 _ => (0, None),
             };
             for part in [

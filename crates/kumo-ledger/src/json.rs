@@ -102,7 +102,10 @@ const RECEIVED_LINES: Field = define_lines(&[
     LOT,
     Field::new("expected", tag::QUANTITY, AMOUNT),
     Field::new("quantity", tag::QUANTITY, AMOUNT),
+    define_optional("sent", tag::BALANCE, Kind::Amount { min: 1 }),
 ]);
+const PATCH: Field = VALUE.with_name("patch");
+const CLOSES: Field = COMPLETED.with_name("closes");
 const PERIOD: Field = Field::new("period", tag::PERIOD, SIGNED);
 const RECONCILED_LINES: Field = define_lines(&[
     SITE,
@@ -229,10 +232,11 @@ const TYPES: &[OperationType] = &[
     define_movement!("handoff.cancel", HANDOFF_CANCEL: [HANDOFF] INSTANCE; OBSERVED_HANDOFF),
     define_movement!("shipment.dispatch", SHIPMENT_DISPATCH:
         [SHIPMENT FROM TO DISPATCHED_LINES WAYBILL COMPLETED OVERRIDE]),
-    define_movement!("shipment.receive", SHIPMENT_RECEIVE: [SHIPMENT FROM TO SITE RECEIVED_LINES ADDITIONAL] INSTANCE),
+    define_movement!("shipment.receive", SHIPMENT_RECEIVE: [SHIPMENT FROM TO SITE RECEIVED_LINES WAYBILL ADDITIONAL CLOSES] INSTANCE),
     define_type!("shipment.join", SHIPMENT_JOIN: SHIPMENT RECEIPT),
     define_type!("loss.acknowledge", LOSS_ACKNOWLEDGE: SITE ITEM LOT QUANTITY REASON; OBSERVED_RECEIPTS),
     define_type!("kv.put", KV_PUT: KEY VALUE),
+    define_type!("kv.patch", KV_PATCH: KEY PATCH),
     define_type!("kv.delete", KV_DELETE: KEY),
     define_type!("kv.transact", KV_TRANSACT: CONDITIONS MUTATIONS),
     define_type!("conflict.resolve", CONFLICT_RESOLVE: ID TARGET),

@@ -81,6 +81,11 @@ pub fn has_unclean_name(operation: &[u8]) -> bool {
         .any(|field| get_name(field).is_some_and(|name| clean_field(field.0, name) != name))
 }
 
+/// Returns the spelling that a new entry gives the shipment `name`.
+pub fn clean_shipment_name(name: &str) -> Cow<'_, str> {
+    clean_field(tag::HANDOFF, name)
+}
+
 /// Like [`clean_name`], but also gives a shipment code the spelling in which it was generated.
 fn clean_field(field_tag: u8, name: &str) -> Cow<'_, str> {
     let name = clean_name(name);

@@ -27,6 +27,7 @@ pub const LAST_TYPE: u8 = ESCROW_TRANSFER;
 // Every integer tag is in use, so further types are **extended**. They take the numbers from `FIRST_EXTENDED_TYPE` on, and
 // `write_type` encodes them.
 pub use kumo_schema::{EXTENDED_TYPE, FIRST_EXTENDED_TYPE, TYPE, write_type};
+pub const KV_PATCH: u8 = 0x80;
 
 pub const ESCROW_REQUEST: u8 = 0xc0;
 pub const ESCROW_ACKNOWLEDGE: u8 = 0xc1;

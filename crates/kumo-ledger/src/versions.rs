@@ -25,15 +25,25 @@ pub enum Addition {
     /// An entry can record protections that its writer had. A protection applies to every site, and the table
     /// [`EarlyStock`](crate::rows::Table::EarlyStock) says which of them wait for it.
     KnownProtections,
+    /// The fields `sent`, `waybill` and `closes` of a receipt. Concurrent parts that add up to their dispatch flag nothing.
+    Parts,
+    /// A transit row has the time of its dispatch.
+    DispatchTime,
+    /// An outdated count that may have missed another subtracts no loss, and leaves that to the reconciler.
+    DeferredOutdatedCounts,
 }
 
 impl Addition {
     /// The first version of the rules that has it.
     pub const fn first_version(self) -> u32 {
         match self {
-            Self::ExtendedTypes | Self::Grants | Self::UnreservedAge | Self::KnownProtections => {
-                RULES_VERSION_7
-            }
+            Self::ExtendedTypes
+            | Self::Grants
+            | Self::UnreservedAge
+            | Self::KnownProtections
+            | Self::Parts
+            | Self::DispatchTime
+            | Self::DeferredOutdatedCounts => RULES_VERSION_7,
         }
     }
 

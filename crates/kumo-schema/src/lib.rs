@@ -8,6 +8,7 @@ mod format;
 pub mod limits;
 mod openapi;
 mod parse;
+pub mod patch;
 mod schema;
 pub mod value;
 

@@ -139,7 +139,7 @@ impl<'a> Node<'a> {
 }
 
 /// Splits valid JSON into strings, numbers, keywords, and single punctuation or whitespace bytes.
-fn split_tokens(mut json: &str) -> impl Iterator<Item = &str> {
+pub(crate) fn split_tokens(mut json: &str) -> impl Iterator<Item = &str> {
     let is_delimiter =
         |byte: &u8| matches!(byte, b'[' | b']' | b'{' | b'}' | b',' | b':' | ..=b' ');
     std::iter::from_fn(move || {

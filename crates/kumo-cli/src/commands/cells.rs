@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use kumo_ledger::audit::{DeliveryEntry, DeliveryLine};
 use kumo_ledger::query::{ConflictItem, ShipmentLine, StockChangeItem};
 use serde_json::Value;
 use serde_json::value::RawValue;
@@ -27,6 +28,24 @@ pub fn parse_cells(item: &RawValue) -> serde_json::Result<Value> {
                     .into(),
             ))
         }
+        ("dispatches" | "receipts", text) => {
+            let entries: Vec<_> = serde_json::from_str(text)?;
+            Ok((
+                name.to_owned(),
+                Vec::from_iter(entries.iter().map(describe_entry))
+                    .join("; ")
+                    .into(),
+            ))
+        }
+        ("lines", text) if fields.contains_key("receipts") => {
+            let lines: Vec<_> = serde_json::from_str(text)?;
+            Ok((
+                name.to_owned(),
+                Vec::from_iter(lines.iter().map(describe_delivered_line))
+                    .join("; ")
+                    .into(),
+            ))
+        }
         ("lines", text) => {
             let lines: Vec<_> = serde_json::from_str(text)?;
             Ok((
@@ -39,8 +58,8 @@ pub fn parse_cells(item: &RawValue) -> serde_json::Result<Value> {
         (_, text) => Ok((name.to_owned(), serde_json::from_str::<Value>(text)?)),
     };
     let mut cells = fields
-        .into_iter()
-        .map(parse_cell)
+        .iter()
+        .map(|(&name, &json)| parse_cell((name, json)))
         .collect::<serde_json::Result<Value>>()?;
     cells["remarks"] = list_remarks(&cells).join(" ").into();
     if let Some(Ok(time)) = cells["timestamp_ms"]
@@ -81,6 +100,34 @@ fn describe_line(
 ) -> String {
     let separator = if lot.is_empty() { "" } else { " lot " };
     format!("{quantity} {item}{separator}{lot}")
+}
+
+fn describe_entry(entry: &DeliveryEntry) -> String {
+    format!(
+        "{} by {}",
+        entry.origin.time,
+        entry.operator.as_ref().unwrap_or(&entry.origin.writer)
+    )
+}
+
+fn describe_delivered_line(line: &DeliveryLine) -> String {
+    let separator = if line.lot.is_empty() { "" } else { " lot " };
+    let figures = [
+        (line.sent.unwrap_or(0), "sent"),
+        (line.received, "received"),
+        (line.lost, "lost"),
+        (line.returned, "returned"),
+        (line.in_transit, "in transit"),
+    ];
+    let figures = (figures.iter())
+        .filter(|(quantity, _)| *quantity != 0)
+        .map(|(quantity, label)| format!("{quantity} {label}"));
+    format!(
+        "{}{separator}{}: {}",
+        line.item,
+        line.lot,
+        Vec::from_iter(figures).join(", ")
+    )
 }
 
 fn describe_cause(cause: &ConflictItem) -> String {

@@ -56,7 +56,28 @@ pub const STOCK: List = List::new(
     "needs_recount",
     "remarks",
 ]);
-pub const SHIPMENTS: List = List::new("/v1/shipments", &["shipment", "from", "to", "lines"]);
+pub const SHIPMENTS: List = List::new("/v1/shipments", &["shipment", "from", "to", "lines"])
+    .with_table_columns(&[
+        "shipment",
+        "waybill",
+        "from",
+        "to",
+        "dispatched_at",
+        "lines",
+    ]);
+pub const DELIVERIES: List = List::new(
+    "/v1/deliveries",
+    &[
+        "shipment",
+        "waybill",
+        "from",
+        "to",
+        "state",
+        "lines",
+        "dispatches",
+        "receipts",
+    ],
+);
 pub const LOSSES: List = List::new("/v1/losses", &["site", "item", "lot", "quantity"]);
 pub const ITEMS: List = List::new(
     "/v1/items",
@@ -245,6 +266,16 @@ pub struct SiteFilter {
     /// Only this site.
     #[arg(long)]
     site: Option<String>,
+}
+
+#[derive(Debug, clap::Args, Serialize)]
+pub struct DeliveryFilter {
+    /// The source or the destination.
+    #[arg(long)]
+    site: String,
+    /// Only the shipment with this code or name.
+    #[arg(long)]
+    shipment: Option<String>,
 }
 
 #[derive(Debug, clap::Args, Serialize)]

@@ -70,6 +70,8 @@ pub enum Command {
     EarlyReceipts(Connected<ListArguments<list::NoFilter>>),
     /// List open shipments with their lines.
     Shipments(Connected<ListArguments<list::SiteFilter>>),
+    /// List a site's shipments with their dates, receivers and differences, also the closed ones.
+    Deliveries(Connected<ListArguments<list::DeliveryFilter>>),
     /// List what was lost in transit.
     Losses(Connected<ListArguments<list::StockFilter>>),
     /// List the catalogue.
@@ -88,7 +90,7 @@ pub enum Command {
     Reverse(Connected<reverse::ReverseArguments>),
     /// Replace a mistyped quantity of an entry.
     Amend(Connected<reverse::AmendArguments>),
-    /// Send, print and receive shipments of many lines.
+    /// Send, print, receive and close shipments of many lines.
     Waybill(Group<waybill::WaybillCommand>),
     /// Count a whole site from one sheet.
     Stocktake(Group<stocktake::StocktakeCommand>),
@@ -222,6 +224,7 @@ impl Command {
             Self::Handoffs(command) => command.print(&list::HANDOFFS, is_json),
             Self::EarlyReceipts(command) => command.print(&list::EARLY_RECEIPTS, is_json),
             Self::Shipments(command) => command.print(&list::SHIPMENTS, is_json),
+            Self::Deliveries(command) => command.print(&list::DELIVERIES, is_json),
             Self::Losses(command) => command.print(&list::LOSSES, is_json),
             Self::Items(command) => command.print(&list::ITEMS, is_json),
             Self::Sites(command) => command.print(&list::SITES, is_json),

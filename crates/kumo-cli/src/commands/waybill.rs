@@ -49,15 +49,26 @@ pub enum WaybillCommand {
         /// The shipment's code.
         shipment: String,
     },
-    /// Receive a shipment, also before its dispatch has reached this node.
+    /// Print the delivery note of a shipment as an HTML page, with its dates, receivers and differences.
+    Note {
+        /// The shipment's code.
+        shipment: String,
+        /// Its source or its destination.
+        #[arg(long)]
+        site: String,
+    },
+    /// Receive a shipment or a part of it, also before its dispatch has reached this node. The rest stays in transit.
     Receive {
         /// The text of the waybill's QR codes, or the code of an open shipment [default: standard input].
         codes: Vec<String>,
         /// The quantity of a line that differs, or of goods that are not on the waybill. It can be repeated.
         #[arg(long, value_name = "ITEM[@LOT]=QUANTITY", value_parser = parse_arrival)]
         arrived: Vec<(String, u64)>,
-        /// The missing goods will follow, so they stay in transit instead of being lost.
+        /// Also close the shipment, which books the rest as lost.
         #[arg(long)]
+        close: bool,
+        /// Has no effect, since the rest stays in transit by default.
+        #[arg(long, hide = true, conflicts_with = "close")]
         partial: bool,
         /// The site that got the goods [default: the waybill's destination].
         #[arg(long)]
@@ -66,6 +77,17 @@ pub enum WaybillCommand {
         #[arg(long, value_name = "TIME")]
         occurred_at: Option<Timestamp>,
         /// Print the operation, and save nothing.
+        #[arg(long)]
+        dry_run: bool,
+        #[command(flatten)]
+        options: OperationOptions,
+    },
+    /// Close a shipment as short, which books what is still in transit as lost.
+    Close {
+        /// The code of an open shipment, or the text of the waybill's QR codes.
+        #[arg(required = true)]
+        codes: Vec<String>,
+        /// Print the operation and the devices that may have unseen parts, and save nothing.
         #[arg(long)]
         dry_run: bool,
         #[command(flatten)]
@@ -124,10 +146,43 @@ pub async fn run_waybill_command(
                 .await?;
             Ok(print_result(is_json, &json!(waybill), &waybill.html)?)
         }
+        WaybillCommand::Note { shipment, site } => {
+            let request = client.build_request(Method::GET, "/v1/delivery-note");
+            let query = [("shipment", shipment), ("site", site)];
+            let note: Value = client.fetch_json(request.query(&query)).await?;
+            Ok(print_result(
+                is_json,
+                &note,
+                note["html"].as_str().unwrap_or_default(),
+            )?)
+        }
+        WaybillCommand::Close {
+            codes,
+            dry_run,
+            options,
+        } => {
+            let text = codes.join(" ");
+            let code = normalize_code(find_scanned_shipment(&text).as_deref().unwrap_or(&text));
+            let is_same_closure = |saved: &Value| {
+                is_receipt_of(saved, &code) && list_lines(saved).all(|line| line["quantity"] == 0)
+            };
+            // A draft needs an open shipment, which the first attempt may have closed.
+            if !dry_run
+                && let Some(receipt) = options.find_saved_receipt(client, is_same_closure).await?
+            {
+                return options.print_receipt(receipt, is_json);
+            }
+            let operation = fetch_closure(client, text.into()).await?;
+            match dry_run {
+                true => Ok(print_result(is_json, &operation, &operation.to_string())?),
+                false => options.write_operation(client, operation, is_json).await,
+            }
+        }
         WaybillCommand::Receive {
             codes,
             arrived,
-            partial,
+            close,
+            partial: _,
             site,
             occurred_at,
             dry_run,
@@ -138,7 +193,7 @@ pub async fn run_waybill_command(
             } else {
                 codes.join(" ").into()
             };
-            let input = String::from_utf8_lossy(&text);
+            let (input, partial) = (String::from_utf8_lossy(&text), !close);
             let code = normalize_code(find_scanned_shipment(&input).as_deref().unwrap_or(&input));
             let mut date = json!({});
             set_occurred_at(&mut date, occurred_at);
@@ -148,16 +203,14 @@ pub async fn run_waybill_command(
                     && saved["site"].as_str() == expected_site.map(normalize_name).as_deref()
                     && has_same_arrivals(saved, &arrived, partial)
             };
-            let draft: ReceiptDraft = match fetch_draft(client, "receipt", &(), text).await {
+            let draft: ReceiptDraft = match fetch_draft(client, "receipt", &(), text.clone()).await
+            {
                 Ok(draft) => draft,
                 Err(error) if dry_run => return Err(error),
                 // A draft needs an open shipment, which the first attempt may have closed.
                 Err(error) => {
-                    let is_same_receipt = |saved: &Value| {
-                        saved["type"] == "shipment.receive"
-                            && saved["shipment"].as_str().map(normalize_code) == Some(code)
-                            && has_same_options(saved)
-                    };
+                    let is_same_receipt =
+                        |saved: &Value| is_receipt_of(saved, &code) && has_same_options(saved);
                     let receipt = options.find_saved_receipt(client, is_same_receipt).await?;
                     return options.print_receipt(receipt.ok_or(error)?, is_json);
                 }
@@ -193,6 +246,20 @@ pub async fn run_waybill_command(
                     "--arrived has {goods:?} twice; give the total once"
                 );
             }
+            let is_short = lines
+                .iter()
+                .map(read_quantities)
+                .any(|[expected, quantity]| quantity < expected);
+            if is_short
+                && site
+                    .as_ref()
+                    .is_none_or(|site| operation["to"] == normalize_name(site))
+            {
+                // A database with older rules has no `closes`.
+                if let Some(closes) = fetch_closure(client, text).await?.get("closes") {
+                    operation["closes"] = closes.clone();
+                }
+            }
             operation["lines"] = lines.into();
             if let Some(site) = site {
                 operation["site"] = site.into();
@@ -218,6 +285,34 @@ pub async fn run_waybill_command(
             options.write_operation(client, operation, is_json).await
         }
     }
+}
+
+/// Returns the operation that closes the waybill `text`, and warns of the devices that may have unseen parts.
+async fn fetch_closure(client: &Client, text: Vec<u8>) -> Result<Value> {
+    let mut draft: Value = fetch_draft(client, "closure", &(), text).await?;
+    let writers = draft["unsynchronized_writers"]
+        .as_array()
+        .into_iter()
+        .flatten();
+    let names =
+        Vec::from_iter(writers.filter_map(|writer| Some(writer["name"].as_str()?.to_owned())));
+    if !names.is_empty() {
+        print_warnings(&[format!(
+            "these devices may have parts that this node has not seen: {}",
+            names.join(", ")
+        )]);
+    }
+    Ok(draft["operation"].take())
+}
+
+/// Whether `operation` is a `shipment.receive` of the normalized `code`.
+fn is_receipt_of(operation: &Value, code: &str) -> bool {
+    operation["type"] == "shipment.receive"
+        && operation["shipment"]
+            .as_str()
+            .map(normalize_code)
+            .as_deref()
+            == Some(code)
 }
 
 fn set_occurred_at(operation: &mut Value, time: Option<Timestamp>) {
@@ -265,7 +360,7 @@ fn has_same_arrivals(receipt: &Value, arrived: &[(String, u64)], is_partial: boo
         })
 }
 
-/// Whether `receipt` has left the goods of `draft_line` in transit, as `--partial` does. The draft of a scan that is
+/// Whether `receipt` has left the goods of `draft_line` in transit. The draft of a scan that is
 /// received in full may have the `printed_lines` again.
 fn is_left_in_transit(receipt: &Value, draft_line: &Value, printed_lines: &[ShipmentLine]) -> bool {
     let has_goods = |line: &Value, item: &str, lot: &str| {

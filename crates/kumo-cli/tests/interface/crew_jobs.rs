@@ -78,7 +78,7 @@ fn an_offline_camp_receives_a_waybill_in_two_parts_and_only_once() {
         ]
         .concat(),
     );
-    camp.run_json(&[&receive[..], &["--arrived", "salt=3"]].concat());
+    camp.run_json(&[&receive[..], &["--arrived", "salt=3", "--close"]].concat());
     camp.assert_command_fails(&receive, b"", "has been received");
     camp.reconnect(&hub);
     hub.assert_command_fails(&receive, b"", "has been received");
@@ -193,7 +193,14 @@ fn a_receipt_that_merges_after_the_amendment_of_its_dispatch_is_repaired_by_a_se
     let hub = start_depot();
     let receipts = hub.write_confirmed(&[build_offer("depot", "camp", "rice", 400)]);
     let [mut camp] = start_offline_devices(&hub);
-    camp.run_json(&["waybill", "receive", "WB-2", "--arrived", "rice=40"]);
+    camp.run_json(&[
+        "waybill",
+        "receive",
+        "WB-2",
+        "--arrived",
+        "rice=40",
+        "--close",
+    ]);
     amend_entry(&hub, &receipts[0], &["40"]);
     camp.reconnect(&hub);
     assert_eq!(hub.get_items("/v1/early-receipts")[0]["quantity"], 360);

@@ -11,6 +11,7 @@ mod crew_jobs;
 mod damage;
 mod data_format;
 mod dated_counts;
+mod delivery_records;
 mod derived_reads;
 mod disasters;
 mod events;

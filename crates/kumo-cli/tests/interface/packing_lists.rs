@@ -70,8 +70,8 @@ fn a_receipt_with_other_options_is_refused_under_a_used_key() {
     let option_lists = [
         "",
         "--site store",
+        "--arrived rice=6 --close",
         "--arrived rice=6",
-        "--arrived rice=6 --partial",
         "--arrived rice=0 --partial",
     ];
     for (index, first_options) in option_lists.iter().enumerate() {

@@ -29,7 +29,15 @@ impl Amendment {
             shipments.retain(|open| {
                 open.from.as_bytes() == shipment.from && open.to.as_bytes() == shipment.to
             });
-            let remainder = self.sum_lines(shipments);
+            let mut remainder = self.sum_lines(shipments);
+            // Without the dispatch, the waybill's figure shows what is still expected.
+            let received = self.sum_lines(query::get_early_receipts(
+                reader,
+                &convert_name(shipment.name),
+            )?);
+            if received > 0 {
+                remainder = remainder.max(movement.lines[0].sent as i64 - received);
+            }
             let last_loss = self.find_last_loss(reader, movement, request.quantity)?;
             if is_partial
                 || ((remainder > 0 || last_loss.is_some()) && self.expected == self.quantity)

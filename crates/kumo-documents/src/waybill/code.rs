@@ -62,6 +62,7 @@ pub fn encode_waybill(
         to,
         lines,
         waybill,
+        ..
     } = shipment.clone();
     let content: Content = (
         shipment,
@@ -137,6 +138,7 @@ pub fn decode_waybill(text: &str) -> Result<ScannedWaybill> {
             to,
             lines,
             waybill,
+            dispatched_at: None,
         },
         expiry_dates,
     ))
@@ -167,6 +169,7 @@ mod tests {
             to: "camp".into(),
             lines: (0..line_count).map(build_line).collect(),
             waybill: Some("WB-1".into()),
+            dispatched_at: None,
         }
     }
 

@@ -1,6 +1,7 @@
 //! A printed waybill carries its shipment in QR codes, so that a camp can receive it before the dispatch has merged.
 
 mod code;
+mod delivery_note;
 mod dispatch;
 mod page;
 mod photo;
@@ -8,6 +9,7 @@ mod photo;
 use std::collections::HashMap;
 
 use anyhow::{Result, bail, ensure};
+use kumo_ledger::Addition;
 use kumo_ledger::query::{self, CatalogueItem, ShipmentItem, ShipmentLine};
 use kumo_view::Rows;
 use serde::{Deserialize, Serialize};
@@ -15,6 +17,7 @@ use serde_json::{Value, json};
 use utoipa::ToSchema;
 
 use self::code::{ScannedWaybill, decode_waybill, encode_waybill, has_code};
+pub use self::delivery_note::render_delivery_note;
 pub use self::dispatch::{DispatchDraft, draft_dispatch};
 pub use self::page::{STYLE, render_qr_svg};
 pub use self::photo::{MAX_PIXEL_COUNT, read_qr_codes};
@@ -32,7 +35,7 @@ pub struct Waybill {
 /// The operation that receives all that is left of a waybill.
 #[derive(Default, Serialize, Deserialize, ToSchema)]
 pub struct ReceiptDraft {
-    /// A `shipment.receive`. Change the `quantity` of each line that differs. It is null if codes are missing.
+    /// A `shipment.receive`. Change the `quantity` of each line that differs, and lower its `expected` to that unless the rest is lost. It is null if codes are missing.
     #[schema(value_type = Option<Object>)]
     pub operation: Option<Value>,
     /// A `lot.set` for each expiry date in the codes that the view lacks. Save them as entries of their own.
@@ -49,6 +52,20 @@ pub struct ReceiptDraft {
     pub items: Vec<CatalogueItem>,
     /// How the operation differs from the printed waybill.
     pub warnings: Vec<String>,
+}
+
+/// The operation that closes a shipment as short.
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct ClosureDraft {
+    /// A `shipment.receive` that books all that is left of the waybill as lost.
+    #[schema(value_type = Object)]
+    pub operation: Value,
+    /// The label in the dispatch.
+    pub waybill: Option<String>,
+}
+
+fn has_parts(rows: &dyn Rows) -> bool {
+    (rows.find_rules_version()).is_none_or(|version| Addition::Parts.is_in(version))
 }
 
 fn find_open_shipment(rows: &dyn Rows, name: &str) -> Result<ShipmentItem> {
@@ -118,10 +135,19 @@ pub fn draft_receipt(rows: &dyn Rows, text: &str) -> Result<ReceiptDraft> {
             remainder
         }
     };
+    // The rules compare the parts with the waybill's figures until they have the dispatch.
+    let is_early = has_parts(rows) && query::get_shipments(rows, &shipment.shipment)?.is_empty();
+    let sent_quantities: HashMap<_, _> = (draft.printed_lines.iter().filter(|_| is_early))
+        .map(|line| ((&line.item, &line.lot), line.quantity))
+        .collect();
     let mut lines = Vec::new();
     for line in &shipment.lines {
         draft.items.extend(query::get_item(rows, &line.item)?);
-        lines.push(json!({"item": line.item, "lot": line.lot, "expected": line.quantity, "quantity": line.quantity}));
+        let mut fields = json!({"item": line.item, "lot": line.lot, "expected": line.quantity, "quantity": line.quantity});
+        if let Some(&sent) = sent_quantities.get(&(&line.item, &line.lot)) {
+            fields["sent"] = sent.into();
+        }
+        lines.push(fields);
     }
     let ShipmentItem {
         shipment,
@@ -131,6 +157,9 @@ pub fn draft_receipt(rows: &dyn Rows, text: &str) -> Result<ReceiptDraft> {
         ..
     } = shipment;
     let mut operation = json!({"type": "shipment.receive", "shipment": shipment, "from": from, "to": to, "site": to, "lines": lines});
+    if let Some(waybill) = waybill.as_deref().filter(|_| has_parts(rows)) {
+        operation["waybill"] = waybill.into();
+    }
     if let Some(instance) = instance {
         operation["instance"] = instance.into();
     }
@@ -138,6 +167,27 @@ pub fn draft_receipt(rows: &dyn Rows, text: &str) -> Result<ReceiptDraft> {
         operation: Some(operation),
         waybill,
         ..draft
+    })
+}
+
+/// Drafts the closure of `text`, which is as for [`draft_receipt`].
+pub fn draft_closure(rows: &dyn Rows, text: &str) -> Result<ClosureDraft> {
+    let draft = draft_receipt(rows, text)?;
+    let Some(mut operation) = draft.operation else {
+        bail!(
+            "the waybill's codes {:?} are missing",
+            draft.missing_code_numbers
+        );
+    };
+    for line in operation["lines"].as_array_mut().into_iter().flatten() {
+        line["quantity"] = 0.into();
+    }
+    if has_parts(rows) {
+        operation["closes"] = true.into();
+    }
+    Ok(ClosureDraft {
+        operation,
+        waybill: draft.waybill,
     })
 }
 

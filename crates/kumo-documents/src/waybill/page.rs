@@ -10,44 +10,53 @@ use qrcode::render::svg;
 /// The style of the page. The console, which allows no inline style, loads it as a file.
 pub const STYLE: &str = include_str!("waybill.css");
 
-pub fn render_page(rows: &dyn Rows, shipment: &ShipmentItem, codes: &[String]) -> Result<String> {
-    let describe_site = |site: &str| {
-        let name = query::get_site(rows, site)?
-            .and_then(|entry| entry.name)
-            .filter(|name| name != site);
-        anyhow::Ok(html! { bdi { (site) } @if let Some(name) = name { " (" bdi { (name) } ")" } })
-    };
+pub(super) fn describe_site(rows: &dyn Rows, site: &str) -> Result<Html> {
+    let name = query::get_site(rows, site)?
+        .and_then(|entry| entry.name)
+        .filter(|name| name != site);
+    Ok(html! { bdi { (site) } @if let Some(name) = name { " (" bdi { (name) } ")" } })
+}
+
+pub(super) fn render_document(title: &str, content: Html) -> String {
     let page = html! {
         (DOCTYPE)
         html lang="en" {
-            head { meta charset="utf-8"; title { "Waybill " (shipment.shipment) } style { (Html::from_already_escaped(STYLE.into())) } }
-            body { section.waybill {
-                h2 { "Waybill " bdi { (shipment.waybill.as_ref().unwrap_or(&shipment.shipment)) } }
-                @for (index, code) in codes.iter().enumerate() {
-                    figure { (render_qr_code(code)?) figcaption { "Code " (index + 1) " of " (codes.len()) } }
-                }
-                p { "Shipment " strong { (shipment.shipment) } }
-                p { "From " strong { (describe_site(&shipment.from)?) } }
-                p { "To " strong { (describe_site(&shipment.to)?) } }
-                @for role in ["Sent by", "Carried by", "Received by"] { p.signature { (role) " (name, date, signature)" } }
-                table {
-                    thead { tr { @for heading in ["No.", "Item", "Lot", "Expires", "Sent", "Arrived"] { th { (heading) } } } }
-                    tbody { @for (index, line) in shipment.lines.iter().enumerate() {
-                        @let (name, unit) = query::get_item(rows, &line.item)?.map(|item| (item.name, item.unit)).unwrap_or_default();
-                        tr {
-                            td { (index + 1) }
-                            td { bdi { (line.item) } " " bdi { (name.filter(|name| *name != line.item).unwrap_or_default()) } }
-                            td { (line.lot) }
-                            td { (query::get_lot(rows, &line.item, &line.lot)?.and_then(|lot| lot.expires_on).unwrap_or_default()) }
-                            td { (line.quantity) " " bdi { (unit.unwrap_or_default()) } }
-                            td {}
-                        }
-                    } }
+            head { meta charset="utf-8"; title { (title) } style { (Html::from_already_escaped(STYLE.into())) } }
+            body { section.waybill { (content) } }
+        }
+    };
+    page.into_string()
+}
+
+pub fn render_page(rows: &dyn Rows, shipment: &ShipmentItem, codes: &[String]) -> Result<String> {
+    let content = html! {
+        h2 { "Waybill " bdi { (shipment.waybill.as_ref().unwrap_or(&shipment.shipment)) } }
+        @for (index, code) in codes.iter().enumerate() {
+            figure { (render_qr_code(code)?) figcaption { "Code " (index + 1) " of " (codes.len()) } }
+        }
+        p { "Shipment " strong { (shipment.shipment) } }
+        p { "From " strong { (describe_site(rows, &shipment.from)?) } }
+        p { "To " strong { (describe_site(rows, &shipment.to)?) } }
+        @for role in ["Sent by", "Carried by", "Received by"] { p.signature { (role) " (name, date, signature)" } }
+        table {
+            thead { tr { @for heading in ["No.", "Item", "Lot", "Expires", "Sent", "Arrived"] { th { (heading) } } } }
+            tbody { @for (index, line) in shipment.lines.iter().enumerate() {
+                @let (name, unit) = query::get_item(rows, &line.item)?.map(|item| (item.name, item.unit)).unwrap_or_default();
+                tr {
+                    td { (index + 1) }
+                    td { bdi { (line.item) } " " bdi { (name.filter(|name| *name != line.item).unwrap_or_default()) } }
+                    td { (line.lot) }
+                    td { (query::get_lot(rows, &line.item, &line.lot)?.and_then(|lot| lot.expires_on).unwrap_or_default()) }
+                    td { (line.quantity) " " bdi { (unit.unwrap_or_default()) } }
+                    td {}
                 }
             } }
         }
     };
-    Ok(page.into_string())
+    Ok(render_document(
+        &format!("Waybill {}", shipment.shipment),
+        content,
+    ))
 }
 
 /// Returns an SVG document with the QR code of `text`.

@@ -14,7 +14,12 @@ import { createWriteButton } from "./writes.js";
 const MOVEMENT_PATTERN = /^(stock\.(receive|issue|move|adjust)|handoff\..*|shipment\.(dispatch|receive))$/;
 const REASON_FIELD = { ...NOTE_FIELD, label: "Reason" };
 /** @type {import("./fields.js").Field} */
-const PARTIAL_FIELD = { name: "partial", label: "The missing goods will follow", isOptional: true, type: "checkbox" };
+const PARTIAL_FIELD = {
+  name: "partial",
+  label: "The difference returns to transit",
+  isOptional: true,
+  type: "checkbox",
+};
 
 /**
  * @typedef {{site: string, item: string, lines: CardLine[]}} Card

@@ -1,10 +1,12 @@
 // The pages for stock, reservations, handoffs, losses and tasks.
 
-import { getAllItems, getJson, MAX_PAGE_LIMIT } from "./api.js";
 /** @import {Handoff, HistoryItem, Operation, Reservation, Shipment, Status, Stock, Task} from "./api.js" */
 /** @import {Field} from "./fields.js" */
+import { createAcceptButton, createUnlistedAcceptButton } from "./accepting.js";
+import { getAllItems, getJson, MAX_PAGE_LIMIT } from "./api.js";
 import { formatEarliestUtcDate } from "./clock.js";
 import { findCountTime, listOperations, setShownRows } from "./counts.js";
+import { createCloseButton, describeDispatchAge } from "./deliveries.js";
 import {
   addDetail,
   createActions,
@@ -51,9 +53,7 @@ import {
   addPaperNumber,
   canJoinReceipt,
   canReplaceReceipt,
-  checkEarlierReceipts,
   checkEarlyReceipts,
-  checkOpenHandoffs,
   checkWaybillNumber,
   isStrayReceipt,
 } from "./waybills.js";
@@ -400,24 +400,12 @@ export async function renderReservations(query, status) {
   return { elements: [table], next };
 }
 
-/** @param {Handoff} row @param {Handoff[]} strayReceipts */
-function createHandoffActions(row, strayReceipts) {
-  const { handoff, instance, quantity } = row;
+/** @param {Handoff} row @param {Handoff[]} strayReceipts @param {number} rulesVersion */
+function createHandoffActions(row, strayReceipts, rulesVersion) {
+  const { handoff, instance } = row;
   return createActions(
-    createOperationButton(
-      "Accept",
-      { type: "handoff.accept", handoff, instance },
-      {
-        row,
-        fields: [{ name: "quantity", label: "Quantity that arrived", value: quantity, minimum: 0 }, NOTE_FIELD],
-        findWarning: async (values) =>
-          joinQuestions(
-            await checkEarlyReceipts([row]),
-            values.quantity < quantity &&
-              `The other ${(quantity - values.quantity).toLocaleString()} will count as lost. If they will follow, or another device receives them, cancel, press Receive on the Waybills page, and tick “The missing goods will follow”.`,
-          ),
-      },
-    ),
+    createAcceptButton(row, rulesVersion),
+    rulesVersion >= 5 ? createCloseButton(handoff, row.waybill, row) : "",
     createOperationButton(
       "Cancel handoff",
       { type: "handoff.cancel", handoff, instance },
@@ -442,7 +430,8 @@ function createHandoffActions(row, strayReceipts) {
 async function readHandoffRows(path, query, createRowActions, earlyReceipts = [], shipments = []) {
   const describeWaybill = (/** @type {Handoff} */ row) => {
     const { waybill, handoff } = addPaperNumber(row, shipments);
-    return `Waybill ${waybill ? `${isolateName(waybill)} · ` : ""}${isolateName(handoff)}`;
+    const age = describeDispatchAge(shipments.find(({ shipment }) => shipment === handoff)?.dispatched_at);
+    return `Waybill ${waybill ? `${isolateName(waybill)} · ` : ""}${isolateName(handoff)}${age && ` · ${age}`}`;
   };
   const getKey = (/** @type {Handoff} */ row) => [row.handoff];
   const { rows, next } = await readBothViews(path, query, getKey, (row) => [
@@ -474,36 +463,19 @@ async function readHandoffRows(path, query, createRowActions, earlyReceipts = []
 
 /** @type {PageRenderer} */
 export async function renderHandoffs(query, status) {
+  const rulesVersion = status.rules_version ?? 0;
   const earlyReceipts = await readHandoffRows("/v1/early-receipts", { limit: MAX_PAGE_LIMIT }, () => "");
   const receipts = await addNamedShipments(earlyReceipts.latestRows);
   const { tableRows, next } = await readHandoffRows(
     "/v1/handoffs",
     { ...query, instances: "true" },
-    (row) => createHandoffActions(row, (status.rules_version ?? 0) < 5 ? [] : receipts),
+    (row) => createHandoffActions(row, rulesVersion < 5 ? [] : receipts, rulesVersion),
     receipts,
     (await getJson("/v1/shipments", query)).items,
   );
-  const acceptButton = createOperationButton(
-    "Accept an unlisted waybill",
-    { type: "handoff.accept" },
-    {
-      title: "Accept goods that arrived before their handoff. Copy the names from the waybill.",
-      fields: [
-        { name: "handoff", label: "Waybill" },
-        { name: "from", label: "From site", nameKind: "site" },
-        { ...SITE_FIELD, name: "to", label: "To site" },
-        ITEM_FIELD,
-        LOT_FIELD,
-        { ...QUANTITY_FIELD, label: "Quantity that arrived", minimum: 0 },
-      ],
-      findWarning: async (receipt) =>
-        (await checkOpenHandoffs(receipt)) ?? (await checkEarlierReceipts(receipt)) ?? checkLotSpellings([receipt]),
-      className: "primary",
-    },
-  );
   const emptyText = `Nothing is in transit${query.site || query.search || query.after ? " that matches" : ""}.`;
   const elements = [
-    createActions(acceptButton),
+    createActions(createUnlistedAcceptButton(rulesVersion)),
     createTable(["From", "To", "Item", "In transit", ""], tableRows, emptyText),
   ];
   if (earlyReceipts.tableRows.length > 0) {

@@ -50,12 +50,11 @@ class ReceiptEditor {
   #sheet = new QuantitySheet({
     headings: ["Expected", "Arrived"],
     describeDifference: (difference) =>
-      difference ? `${Math.abs(difference).toLocaleString()} ${difference < 0 ? "short" : "too many"}` : "",
+      difference ? `${Math.abs(difference).toLocaleString()} ${difference < 0 ? "stay in transit" : "too many"}` : "",
     allowsNewLines: true,
   });
   #codeInput = createElement("input", { name: "code", autofocus: true, autocomplete: "off", spellcheck: false });
   #photoInput = createElement("input", { type: "file", accept: "image/*", hidden: true });
-  #partialInput = createElement("input", { type: "checkbox" });
   #scanner = createElement(
     "div",
     { className: "fields" },
@@ -67,12 +66,7 @@ class ReceiptEditor {
   #content = createElement(
     "div",
     { hidden: true },
-    createElement(
-      "label",
-      { className: "choice" },
-      this.#partialInput,
-      "The missing goods will follow. Otherwise they count as lost.",
-    ),
+    createElement("p", {}, "Enter only what has arrived here. The rest stays in transit."),
     this.#sheet.element,
   );
   elements = [this.#scanner, this.#status, this.#content];
@@ -162,22 +156,27 @@ class ReceiptEditor {
     if (!this.#operation) throw new InputError("scan the waybill first");
     const emptyLine = this.#sheet.lines.find(({ text, reference }) => text === "" && reference > 0);
     if (emptyLine) throw new InputError(`${describeItem(emptyLine)} has no quantity; enter 0 if nothing arrived`);
+    const sentQuantities = new Map(
+      this.#operation.lines.map((/** @type {any} */ { item, lot, sent }) => [JSON.stringify([item, lot]), sent]),
+    );
     const lines = this.#sheet
       .readQuantities()
       .map(({ item, lot, reference, quantity }) => ({
         item,
         lot,
-        expected: this.#partialInput.checked ? Math.min(reference, quantity) : reference,
+        expected: Math.min(reference, quantity),
         quantity,
+        sent: sentQuantities.get(JSON.stringify([item, lot])),
       }))
-      .filter(({ expected, quantity }) => expected > 0 || quantity > 0);
-    if (lines.length === 0) throw new InputError("nothing has arrived");
+      .filter(({ quantity }) => quantity > 0);
+    if (lines.length === 0)
+      throw new InputError("nothing has arrived; if nothing will, press Close as short in the waybill's row");
     return {
       ...this.#operation,
       lines,
       expiryOperations: this.#expiryOperations,
       printedLines: this.#printedLines,
-      waybill: this.#waybill,
+      paperNumber: this.#waybill,
     };
   }
 }
@@ -188,12 +187,13 @@ async function checkReceipt(receipt, ownSites) {
   const excessLine = receipt.lines.find(
     (/** @type {any} */ { expected, quantity }) => expected > 0 && quantity > 2 * expected,
   );
+  const shipment = { ...receipt, waybill: receipt.paperNumber };
   const addedLines = receipt.lines.filter((/** @type {any} */ { expected }) => expected === 0);
   return joinQuestions(
     isOtherSite && `The goods will be added to ${isolateName(receipt.to)}, which is not this device's site.`,
     excessLine &&
       `${excessLine.quantity} × ${describeItem(excessLine)} is far more than the ${excessLine.expected} that were sent.`,
-    await checkEarlyReceipts(listHandoffs(receipt), listHandoffs({ ...receipt, lines: receipt.printedLines })),
+    await checkEarlyReceipts(listHandoffs(shipment), listHandoffs({ ...shipment, lines: receipt.printedLines })),
     await checkLotSpellings(addedLines),
   );
 }
@@ -206,7 +206,7 @@ export function createReceiveButton(label, ownSites, shipment) {
       title: "Receive a waybill",
       fields: [NOTE_FIELD, TIME_FIELD],
       createEditor: () => new ReceiptEditor(shipment),
-      buildRequest: ({ expiryOperations, printedLines: _, waybill: _waybill, ...receipt }) => ({
+      buildRequest: ({ expiryOperations, printedLines: _, paperNumber: _paperNumber, ...receipt }) => ({
         path: "/v1/operations",
         body: expiryOperations.length > 0 ? { entries: [receipt, ...expiryOperations] } : receipt,
         description: describeOperation(/** @type {Operation} */ (receipt)),

@@ -3,7 +3,7 @@
 /** @import {Handoff, Operation, Shipment, Stock} from "./api.js" */
 /** @import {PageRenderer} from "./pages.js" */
 import { generateShipmentCode, getAllItems, getJson } from "./api.js";
-import { printPage } from "./app.js";
+import { createCloseButton, createPrintout, describeDispatchAge, openDeliveries } from "./deliveries.js";
 import {
   addDetail,
   createActions,
@@ -12,7 +12,6 @@ import {
   createRowBadge,
   createTable,
   createWarning,
-  getElement,
 } from "./dom.js";
 import { InputError, NOTE_FIELD, SITE_FIELD, TIME_FIELD } from "./fields.js";
 import { openListDialog } from "./history.js";
@@ -32,6 +31,9 @@ import {
 } from "./waybills.js";
 import { createOperationButton, createWriteButton } from "./writes.js";
 
+/** The page's site filter reaches the deliveries of any further site. */
+const MAX_DELIVERY_BUTTON_COUNT = 3;
+
 /** @param {string} shipment */
 function openWaybill(shipment) {
   return openListDialog(
@@ -39,13 +41,7 @@ function openWaybill(shipment) {
     "The waybill is not available",
     async (container, signal) => {
       const { html, codes } = await getJson("/v1/waybill", { shipment }, signal);
-      // The node has escaped every name. The policy forbids the page's inline style, so only its body is parsed.
-      const [page] = new DOMParser().parseFromString(html.slice(html.indexOf("<body")), "text/html").body.children;
-      const printWaybill = () => {
-        getElement("printout").replaceChildren(page.cloneNode(true));
-        printPage();
-      };
-      signal.addEventListener("abort", () => getElement("printout").replaceChildren());
+      const { page, printButton } = createPrintout(html, signal);
       const codeInput = createElement("input", {
         name: "codes",
         readOnly: true,
@@ -53,10 +49,7 @@ function openWaybill(shipment) {
         onfocus: () => codeInput.select(),
       });
       const codeLabel = createElement("label", {}, "Without a printer, send this text in a message", codeInput);
-      container.append(
-        createElement("div", { className: "fields" }, createButton("Print", printWaybill, "primary"), codeLabel),
-        page,
-      );
+      container.append(createElement("div", { className: "fields" }, printButton, codeLabel), page);
     },
   );
 }
@@ -162,6 +155,7 @@ function createShipmentActions(row, strayNames, replacementButtons, ownSites) {
     createActions(
       createReceiveButton("Receive", ownSites, shipment),
       createButton("Waybill", () => openWaybill(shipment)),
+      createCloseButton(shipment, row.waybill),
       createOperationButton("Return", cancellation, {
         fields: [NOTE_FIELD],
         findWarning: () => checkEarlyReceipts(listHandoffs(row)),
@@ -196,13 +190,13 @@ export async function renderShipments(query, status) {
   for (const line of await addNamedShipments(await getAllItems("/v1/early-receipts")))
     receipts.set(line.handoff, [...(receipts.get(line.handoff) ?? []), line]);
   const tableRows = rows.map((row) => {
-    const { shipment, waybill, from, to, lines } = row.value;
+    const { shipment, waybill, from, to, lines, dispatched_at: dispatchedAt } = row.value;
     const strayNames = row.latest ? findStrayReceipts(row.latest, receipts) : [];
     const replacementButtons =
       row.latest && (status.rules_version ?? 0) >= 5 ? createReplacementButtons(row.latest, receipts) : [];
     const cells = [
       addDetail(waybill ?? shipment, waybill ? shipment : ""),
-      `${isolateName(from)} to ${isolateName(to)}`,
+      addDetail(`${isolateName(from)} to ${isolateName(to)}`, describeDispatchAge(dispatchedAt)),
       createElement(
         "div",
         {},
@@ -221,7 +215,13 @@ export async function renderShipments(query, status) {
       cells: [name, `${isolateName(lines[0].from)} to ${isolateName(lines[0].to)}`, describeLines(lines)],
     }));
   const elements = [
-    createActions(createSendButton(ownSites), createReceiveButton("Receive a waybill", ownSites)),
+    createActions(
+      createSendButton(ownSites),
+      createReceiveButton("Receive a waybill", ownSites),
+      ...(query.site ? [query.site] : ownSites.slice(0, MAX_DELIVERY_BUTTON_COUNT)).map((site) =>
+        createButton(`Deliveries of ${isolateName(site)}`, () => openDeliveries(site)),
+      ),
+    ),
     createTable(["Waybill", "Route", "In transit", ""], tableRows, "No shipment in transit matches."),
   ];
   if (receiptRows.length > 0) {

@@ -56,6 +56,8 @@ export function describeReason(reason, operation = {}, message = reason) {
   if (reason === "lot_expired" || message.includes(" on hold, spelled ") || message.includes("; also refused: "))
     return fallback;
   if (/the code .*(; compare it with the waybill|has probably been received)/.test(fallback)) return fallback;
+  if (reason === "not_found" && type === "shipment.receive" && /has been received or cancelled with/.test(fallback))
+    return "this waybill is already accepted or cancelled with these goods";
   // Only the node's message names the line.
   if (
     (operation.lines || operation.entries || ["entry.reverse", "entry.amend", "lot.set"].includes(type)) &&
@@ -225,6 +227,10 @@ export function describeOperation(source, subjects = {}) {
   const waybill = name && !GENERATED_NAME_PATTERN.test(name) ? `, waybill ${isolateName(name)}` : "";
   const handoff = operation.item ? `of ${goods}${from && ` from ${from}`} to ${to}${waybill}` : operation.handoff;
   const shipment = `${describeLines(operation.lines)} from ${from} to ${to}${waybill}`;
+  const isClosure =
+    type === "shipment.receive" &&
+    site === to &&
+    operation.lines?.every((/** @type {any} */ line) => line.quantity === 0);
   /** @type {Record<string, string>} */
   const descriptions = {
     ...describePolicies(operation),
@@ -244,7 +250,9 @@ export function describeOperation(source, subjects = {}) {
     "handoff.accept": `Accept handoff ${handoff}`,
     "handoff.cancel": `Cancel handoff ${handoff}`,
     "shipment.dispatch": `Send ${shipment}`,
-    "shipment.receive": `${site === to ? "Receive" : "Return"} ${shipment}`,
+    "shipment.receive": isClosure
+      ? `Close as short: ${describeLines(operation.lines.map((/** @type {any} */ line) => ({ ...line, quantity: line.expected })))} from ${from} to ${to}${waybill}`
+      : `${site === to ? "Receive" : "Return"} ${shipment}`,
     "shipment.join": `Match the receipt ${isolateName(operation.receipt)} with its shipment${waybill}`,
     "loss.acknowledge": `Acknowledge the loss of ${goods} at ${site}`,
     "conflict.resolve": `Close a conflict without a change${target}`,
@@ -255,6 +263,7 @@ export function describeOperation(source, subjects = {}) {
         ? `Amend a receipt to expect ${operation.expected} × ${describeItem(operation)}`
         : `Amend a line to ${goods}${target}`,
     "kv.put": `Set the key ${isolateName(operation.key)}`,
+    "kv.patch": `Change the key ${isolateName(operation.key)}`,
     "kv.delete": `Delete the key ${isolateName(operation.key)}`,
     "kv.transact": "Change keys in a transaction",
   };

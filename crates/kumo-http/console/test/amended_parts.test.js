@@ -34,7 +34,6 @@ for (const typedQuantity of [6, 80, 60, 100]) {
     await openTab("Waybills");
     await findButton(findRow("WB-1"), "Receive").tap();
     await page.getByLabel("Arrived: rice").fill(String(typedQuantity));
-    await page.getByLabel("The missing goods will follow").check();
     await findButton(page, "Save").tap();
     await waitForWrite("Receive");
     if (typedQuantity !== 60) {
@@ -43,7 +42,7 @@ for (const typedQuantity of [6, 80, 60, 100]) {
       await findButton(page, "Amend").tap();
       await page.locator("dialog [name=quantity]").fill("60");
       // A part that was typed as the whole equals a complete receipt.
-      if (typedQuantity === 100) await page.getByLabel("The missing goods will follow").check();
+      if (typedQuantity === 100) await page.getByLabel("The difference returns to transit").check();
       await findButton(page, "Save").tap();
       await waitForWrite("Amend");
     }

@@ -61,8 +61,9 @@ test("moves, reserves, hands off and claims while connected", async () => {
   await submitDialog(findRow("Rice"), "Send", { quantity: "10", to: "Clinic" });
   await openTab("Handoffs");
   await submitDialog(findRow("Clinic", "10 confirmed"), "Accept", { quantity: "9" });
-  await page.getByText("The other 1 will count as lost").waitFor();
-  await findButton(page, "Continue anyway").tap();
+  await findButton(findRow("Clinic", "1 confirmed"), "Close as short").tap();
+  await page.getByText(/^1 × .* will count as lost/).waitFor();
+  await findButton(page, "Save").tap();
   await page.getByText("Nothing is in transit").waitFor();
   await openTab("Tasks");
   await submitDialog(page.locator("main"), "New task", { title: "Unload the truck" });

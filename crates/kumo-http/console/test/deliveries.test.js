@@ -49,7 +49,6 @@ async function receivePart(code, quantities, isRepetition = false) {
   await page.locator("dialog [name=code]").fill(code);
   for (const [item, quantity] of Object.entries(quantities))
     await page.getByLabel(`Arrived: ${item}`).fill(String(quantity));
-  await page.getByLabel("The missing goods will follow").check();
   await findButton(page, "Save").tap();
   if (isRepetition) await findButton(page, "These are further goods: record them").tap();
   await page.locator("dialog").waitFor({ state: "detached" });
@@ -75,8 +74,8 @@ for (const parts of /** @type {Record<string, number>[][]} */ ([
       await hub.stop();
       await restartDevice();
       await receivePart(codes[0], parts[0]);
-      // Only the clerk can tell an equal part from a second scan of the first.
-      await receivePart(codes[0], parts[1], parts[0].rice === parts[1].rice);
+      // Without `sent`, only the clerk can tell an equal part from a second scan of the first.
+      await receivePart(codes[0], parts[1], RULES_VERSION < 7 && parts[0].rice === parts[1].rice);
       await hub.start();
       await waitForConvergence();
       assert.deepEqual(["north", "south"].flatMap(listRows), ["oil: 160", "rice: 100", "oil: 40", "rice: 100"]);

@@ -87,7 +87,6 @@ test(
     await page.getByText("incomplete or misread").waitFor();
     await page.keyboard.insertText(codes[0]);
     await page.getByLabel(LOTS[1]).fill("0");
-    await page.getByLabel("will follow").check();
     await findButton(page, "Save").tap();
     await page.getByText("not this device's site").waitFor();
     await saveTwice("Continue anyway");

@@ -139,7 +139,15 @@ test("an offline camp receives 25 lines with three actions, and one more for eac
   await findButton(page, "Receive a waybill").tap();
   await page.keyboard.insertText(code.slice(0, -9).toLowerCase());
   await scanText(code.slice(-9));
-  await page.getByText(/Not read:.*has been received/).waitFor();
+  await page.getByText(/a part of this waybill has been received/).waitFor();
+  assert.equal(await page.getByLabel(/^Arrived: /).count(), 2);
+  await tapInDialog("Cancel");
+  await mergeWork();
+  await openTab("Waybills");
+  await findButton(findRow("WB-1002"), "Close as short").tap();
+  await page.getByText(/360 × .*M10.*40 × .*M11.* will count as lost/).waitFor();
+  await tapInDialog("Save");
+  await waitForWrite("Close as short");
   await mergeWork();
   assert.deepEqual(
     [listQuantities(depot, 2), listQuantities(device, 3)],

@@ -236,6 +236,17 @@ export async function startHub(name) {
   return node;
 }
 
+/** Enrols and starts another device at the site of `device`. @param {string} name */
+export async function startTablet(name) {
+  const node = new TestNode(name, hub.listenAddress.replace(/\d+:\d+$/, String(3 + addedHubs.length)));
+  node.site = device.site;
+  addedHubs.push(node);
+  const { public_key: publicKey } = node.runCommand(["init", "--database", hub.runCommand(["status"]).database_id]);
+  hub.runCommand(["member", "add", publicKey, "--name", name, "--role", "writer"]);
+  await node.start("--peer", hub.listenAddress);
+  return node;
+}
+
 export async function stopFixture() {
   await Promise.all([browser?.close(), ...[hub, device, ...addedHubs.splice(0)].map((node) => node.stop())]);
   rmSync(root, { recursive: true });

@@ -81,6 +81,7 @@ fn list_used_keys(bytes: &[u8]) -> Vec<Vec<u8>> {
                 target: Some(target),
                 ..
             }) => keys.extend(list_resource_keys(&target.operations).concat()),
+            Action::PatchValue { key, .. } => keys.push(Table::Value.encode_key(&[key])),
             Action::Mutate(mutation) => keys.push(Table::Value.encode_key(&[mutation.key])),
             Action::Transact(conditions, mutations) => {
                 let names = conditions

@@ -8,6 +8,8 @@ mod card_lines;
 mod card_page;
 mod competitors;
 mod dated_counts;
+mod deliveries;
+mod delivery_totals;
 mod earlier_writes;
 mod entry_json;
 mod forgotten_decisions;
@@ -32,8 +34,13 @@ mod unmarked;
 mod writer;
 
 pub use self::card::CardSearch;
+pub(crate) use self::card_page::format_time;
 pub use self::card_page::{CardLine, LineOrigin};
 pub use self::competitors::list_competitors;
+pub use self::deliveries::DeliverySearch;
+pub use self::delivery_totals::{
+    Delivery, DeliveryEntry, DeliveryEntryKind, DeliveryLine, DeliveryState,
+};
 pub use self::entry_json::{EntryWriter, get_writer_name};
 pub use self::lot::{LotOutflows, LotSearch};
 pub use self::missed_receipts::MissedReceipts;

@@ -34,6 +34,7 @@ pub(super) enum Query {
     Successors(super::SuccessorSearch),
     MissedReceipts(Vec<missed_receipts::ReceiptSearch>),
     LostDecisions(LostDecisionSearch),
+    Deliveries(super::DeliverySearch),
 }
 
 pub(crate) fn encode_extract_query(query: ExtractQuery, needs_current_revision: bool) -> Vec<u8> {
@@ -57,6 +58,7 @@ impl HistoryService for LedgerHistory {
             Query::Card(search) => encode_message(&search.search_confirmed(end, context)?),
             Query::Period(search) => encode_message(&search.search_confirmed(end, context)?),
             Query::Lot(search) => encode_message(&search.search_confirmed(end, context)?),
+            Query::Deliveries(search) => encode_message(&search.search_confirmed(end, context)?),
             Query::Writer(search) => encode_message(&search.search_confirmed(end, context.reader)?),
             Query::Targets(search) => encode_message(&search.search_confirmed(end, context)?),
             Query::ExtractV1(query) | Query::CurrentExtractV1(query) => {
@@ -132,6 +134,9 @@ impl HistoryService for LedgerHistory {
             Query::Lot(search) => search
                 .search_site_indexes(end, context)?
                 .map(|outflows| (encode_message(&outflows), false)),
+            Query::Deliveries(search) => search
+                .search_site_index(end, context)?
+                .map(|page| (encode_message(&page), false)),
             _ => return None,
         };
         Some(result.map(|(bytes, is_complete)| LocalAnswer { bytes, is_complete }))

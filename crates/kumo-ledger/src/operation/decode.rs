@@ -341,6 +341,10 @@ impl<'a, const CHECK_TEXT: bool> Decoder<'a, CHECK_TEXT> {
                     _ => ValueChange::Delete,
                 },
             }),
+            tag::KV_PATCH => Action::PatchValue {
+                key: self.read_name(tag::KEY)?,
+                patch: self.read_value()?,
+            },
             tag::KV_TRANSACT => Action::Transact(
                 self.read_list(FieldReader::read_condition)?,
                 self.read_list(FieldReader::read_mutation)?,
@@ -457,6 +461,7 @@ impl<'a, const CHECK_TEXT: bool> Decoder<'a, CHECK_TEXT> {
                 Some(self.read_name(tag::SITE)?),
             ),
         };
+        let has_parts = Addition::Parts.is_in(self.1);
         let lines = read_lines(self, |reader| {
             let (item, lot) = (reader.read_name(tag::ITEM)?, read_lot(reader)?);
             let mut line = Line::new(
@@ -466,10 +471,13 @@ impl<'a, const CHECK_TEXT: bool> Decoder<'a, CHECK_TEXT> {
             );
             if !is_dispatch {
                 line.quantity = reader.read_integer(tag::QUANTITY, 0, MAX_QUANTITY)?;
+                if has_parts && reader.has_next(tag::BALANCE) {
+                    line.sent = reader.read_integer(tag::BALANCE, 1, MAX_QUANTITY)?;
+                }
             }
             Ok(line)
         })?;
-        if is_dispatch {
+        if is_dispatch || has_parts {
             self.read_optional_name(tag::WAYBILL)?;
         }
         Ok(Movement {
@@ -515,6 +523,9 @@ impl<'a, const CHECK_TEXT: bool> Decoder<'a, CHECK_TEXT> {
             is_first_expiring: type_tag == tag::STOCK_ISSUE && self.read_boolean(tag::BOOLEAN)?,
             is_additional: matches!(type_tag, tag::HANDOFF_ACCEPT | tag::SHIPMENT_RECEIVE)
                 && self.read_boolean(tag::BOOLEAN)?,
+            closes: type_tag == tag::SHIPMENT_RECEIVE
+                && self.has_added(Addition::Parts, tag::COMPLETED)
+                && self.read_boolean(tag::COMPLETED)?,
             is_completed: is_outflow && self.read_boolean(tag::COMPLETED)?,
             overrides_escrow: is_outflow && self.read_boolean(tag::OVERRIDE_ESCROW)?,
             occurred_at: self.read_occurred_at()?,

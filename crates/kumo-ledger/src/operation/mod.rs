@@ -115,11 +115,17 @@ impl<'a> Operation<'a> {
 
     /// Returns the `waybill` of a `shipment.dispatch`.
     pub(crate) fn find_waybill(&self) -> Option<&'a [u8]> {
-        let fields = (self.type_tag == crate::tag::SHIPMENT_DISPATCH).then_some(self.fields)?;
-        crate::names::iter_fields(&fields[..self.client_length]).find_map(|field| match field {
-            (crate::tag::WAYBILL, kumo_log::field::Value::Bytes(waybill)) => Some(waybill),
-            _ => None,
-        })
+        (self.type_tag == crate::tag::SHIPMENT_DISPATCH).then(|| self.find_label())?
+    }
+
+    /// Returns the `waybill` of a dispatch or a receipt.
+    pub(crate) fn find_label(&self) -> Option<&'a [u8]> {
+        crate::names::iter_fields(&self.fields[..self.client_length]).find_map(
+            |field| match field {
+                (crate::tag::WAYBILL, kumo_log::field::Value::Bytes(waybill)) => Some(waybill),
+                _ => None,
+            },
+        )
     }
 }
 
@@ -156,6 +162,10 @@ pub enum Action<'a> {
     },
     ChangeTask(&'a [u8], TaskChange<'a>),
     Mutate(Mutation<'a>),
+    PatchValue {
+        key: &'a [u8],
+        patch: &'a [u8],
+    },
     Transact(Vec<Condition<'a>>, Vec<Mutation<'a>>),
     SetPolicy(Policy<'a>),
     /// `site` may be [`EscrowRow::DEFAULT_SITE`](crate::rows::EscrowRow::DEFAULT_SITE).

@@ -91,6 +91,8 @@ pub struct Line<'a> {
     pub quantity: u64,
     /// Equals `quantity`, except in a receipt.
     pub expected: u64,
+    /// In a receipt whose writer lacks the dispatch, the quantity on the waybill. Otherwise it is 0.
+    pub sent: u64,
     /// For the source's row, then the destination's.
     pub observed: [ObservedCounts; 2],
 }
@@ -103,6 +105,7 @@ impl<'a> Line<'a> {
             lot,
             quantity,
             expected: quantity,
+            sent: 0,
             observed: Default::default(),
         }
     }
@@ -173,6 +176,8 @@ pub struct MovementOptions<'a> {
     pub is_first_expiring: bool,
     /// Whether the client states that this receipt repeats no receipt in its node's view.
     pub is_additional: bool,
+    /// Whether a receipt's loss is whatever the other parts of its delivery leave.
+    pub closes: bool,
     /// Whether the goods have left, so that the outflow is no claim.
     pub is_completed: bool,
     /// Whether it may take stock that is in another member's escrow.

@@ -335,7 +335,8 @@ impl<'a> ReplayRows<'a> {
                     .iter()
                     .any(|site| is_site_selected(self.selected_keys, site))
             });
-            row.value = (!transit.lines.is_empty() || !transit.records.is_empty())
+            let has_details = !transit.records.is_empty() || !transit.parts.is_empty();
+            row.value = (!transit.lines.is_empty() || has_details)
                 .then(|| SmallVec::from_slice(&transit.encode()));
         }
     }

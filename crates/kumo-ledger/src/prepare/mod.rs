@@ -119,6 +119,12 @@ impl Preparer<'_> {
             shipment::complete_handoff_end(&mut operation, value);
         }
         let is_statement = self.executor.is_statement(&operation);
+        let part = match (&operation.action, &transit) {
+            (Action::Move(receipt), Some((slot, _))) => {
+                self.executor.find_part(*slot, receipt, &operation)
+            }
+            _ => None,
+        };
         let observed = &mut operation.observed;
         match &mut operation.action {
             Action::Move(movement) => {
@@ -149,7 +155,14 @@ impl Preparer<'_> {
                     observed.counter = Some(0);
                 }
                 if let Some((slot, value)) = &transit {
-                    self.observe_shipment(movement, *slot, value, observed);
+                    let fits_dispatch = part.is_some_and(|part| {
+                        let first_period = self.executor.period - 1;
+                        part.is_open(
+                            self.executor
+                                .count_overlapping_receipts(movement, first_period),
+                        )
+                    });
+                    self.observe_shipment(movement, *slot, value, fits_dispatch, observed);
                 }
                 self.observe_outflows(movement, operation.type_tag, observed)?;
             }

@@ -77,21 +77,27 @@ impl Preparer<'_> {
         }
     }
 
-    /// `value` is the shipment's transit row, which is in `slot`.
+    /// `value` is the shipment's transit row, which is in `slot`. `fits_dispatch` is set if `movement` is a part of a
+    /// delivery, and the other parts leave its goods.
     pub(super) fn observe_shipment(
         &mut self,
         movement: &Movement<'_>,
         slot: Slot,
         value: &[u8],
+        fits_dispatch: bool,
         observed: &mut Observed,
     ) {
         let row = TransitRow::decode(value).unwrap_or_default();
         if let MovementKind::Receipt(shipment) = movement.kind {
             let is_in_transit = self.executor.is_in_transit(slot, movement);
+            if movement.options.closes {
+                self.check_closure(movement, shipment, is_in_transit);
+            }
             if !is_in_transit {
                 self.check_early_receipt(shipment, &row, observed);
             }
-            self.observe_receipt(movement, shipment, is_in_transit.then_some(&row), observed);
+            let covering_row = is_in_transit.then_some(&row);
+            self.observe_receipt(movement, shipment, covering_row, fits_dispatch, observed);
             return self.observe_line_records(movement, shipment, &row, observed);
         }
         let acceptances = (movement.transit_postings())
@@ -130,6 +136,28 @@ impl Preparer<'_> {
             {
                 observed.recount_causes |= RecountCauses::LATE_DISPATCH;
             }
+        }
+    }
+
+    /// Refuses a `closure` at another site than its destination, or of goods that are neither in transit nor `sent`.
+    fn check_closure(
+        &mut self,
+        closure: &Movement<'_>,
+        shipment: Shipment<'_>,
+        is_in_transit: bool,
+    ) {
+        if closure.destination != Some(shipment.to) {
+            self.executor.reject(UNKNOWN_SITE, || {
+                format!(
+                    "`closes` needs the `site` {}, which is `to`",
+                    quote_name(shipment.to)
+                )
+            });
+        }
+        if !is_in_transit && (closure.lines.iter()).any(|line| line.expected > line.sent) {
+            self.executor.reject(NOT_FOUND, || format!(
+                "{} has less in transit than `expected`; read the shipment again, or give `sent` if this node lacks its dispatch",
+                quote_name(shipment.name)));
         }
     }
 
@@ -329,6 +357,7 @@ impl Preparer<'_> {
         receipt: &Movement<'_>,
         shipment: Shipment<'_>,
         covering_row: Option<&TransitRow<'_>>,
+        fits_dispatch: bool,
         observed: &mut Observed,
     ) {
         let (earlier, period) = (self.find_receipts(shipment), self.executor.period);
@@ -348,6 +377,10 @@ impl Preparer<'_> {
             if covering_row.is_none() {
                 self.check_earlier_waybills(receipt, shipment, observed);
             }
+            return;
+        }
+        // The rules flag its rows until the parts add up to the dispatch.
+        if fits_dispatch && !earlier.is_rejected {
             return;
         }
         let [repeats_expected, repeats_received] = compute_digests(receipt).map(|digest| {

@@ -8,6 +8,7 @@ mod demand;
 mod last_count;
 mod line_record;
 mod loss;
+mod parts;
 mod policy;
 mod receipt_digests;
 mod receipt_items;
@@ -29,6 +30,7 @@ pub use self::demand::{DemandRow, Offer, OwnSiteRow};
 pub(crate) use self::last_count::{LastCount, RECORDING_MARGIN_SECONDS, Recording};
 pub use self::line_record::{LastAcceptance, LastReceipt, LineRecord, PreviousTrip};
 pub use self::loss::LossParts;
+pub use self::parts::Parts;
 pub use self::policy::{
     EarlyStockRow, EscrowRow, HoldRow, ItemRow, LotRow, PolicyCounts, ProtectionRow, SiteRow,
 };

@@ -13,6 +13,8 @@ const INSTANCE_HASH_BITS: u32 = 28;
 const INSTANCE_CHECK_OFFSET: u32 = INSTANCE_HASH_BITS + u16::BITS;
 /// The position of [`StockRow::unreconciled_count_total`] in the integer that has the causes.
 const UNRECONCILED_TOTAL_OFFSET: u32 = u16::BITS;
+/// The same for [`StockRow::unverified_lines`].
+const UNVERIFIED_LINES_OFFSET: u32 = UNRECONCILED_TOTAL_OFFSET + u8::BITS;
 
 bitflags::bitflags! {
     /// Why a stock row needs a recount.
@@ -111,6 +113,9 @@ pub struct StockRow {
     pub has_rejected_inflow: bool,
     /// Whether a shipment from or to the row has recently returned, or had an early receipt beside open lines.
     pub may_have_stray_receipt: bool,
+    /// Twice the number of [unverified lines](super::Parts::unverified_lines) to the row, plus 1 if one has had a part
+    /// since the last count that missed nothing.
+    unverified_lines: u16,
     pub(crate) last_count: LastCount,
     /// From rules version 6 on, the counts since the last reconcile, from the first that has cleared
     /// [`RecountCauses::CONCURRENT`] on. Their variances may need a reconcile.
@@ -150,6 +155,7 @@ impl StockRow {
             flags: get_counter(10, 11),
             causes: RecountCauses::from_bits_retain(integers[12] as u16),
             unreconciled_count_total: (integers[12] >> UNRECONCILED_TOTAL_OFFSET) as u8,
+            unverified_lines: (integers[12] >> UNVERIFIED_LINES_OFFSET) as u16,
             early_receipt_count: integers[14] >> 2,
             has_rejected_inflow: integers[14] & 2 != 0,
             may_have_stray_receipt: integers[14] & 1 != 0,
@@ -174,7 +180,8 @@ impl StockRow {
             self.reserved,
             self.flags.current,
             self.flags.previous,
-            u64::from(self.unreconciled_count_total) << UNRECONCILED_TOTAL_OFFSET
+            u64::from(self.unverified_lines) << UNVERIFIED_LINES_OFFSET
+                | u64::from(self.unreconciled_count_total) << UNRECONCILED_TOTAL_OFFSET
                 | u64::from(self.causes.bits()),
             self.shortfall(),
             self.early_receipt_count << 2
@@ -214,13 +221,17 @@ impl StockRow {
         self.reserved.saturating_sub(self.quantity())
     }
 
-    /// The stored causes, and those that last as long as a shortfall or an early receipt does.
+    /// The stored causes, and those that last as long as a shortfall, an early receipt or an unverified line does.
     pub fn recount_causes(&self) -> RecountCauses {
         let mut causes = RecountCauses::empty();
         causes.set(RecountCauses::SHORTFALL, self.balance < 0);
         causes.set(
             RecountCauses::STRAY_RECEIPT,
             self.may_have_stray_receipt && self.early_receipt_count > 0,
+        );
+        causes.set(
+            RecountCauses::REPEATED_RECEIPT,
+            self.unverified_lines & 1 != 0,
         );
         causes | self.causes
     }
@@ -364,6 +375,38 @@ impl StockRow {
         }
     }
 
+    /// Flags the row for a part of an unverified line. A row with too many such lines stays flagged until a count.
+    pub(crate) fn add_unverified_line(&mut self, is_new_line: bool, id: EntryId) {
+        match self
+            .unverified_lines
+            .checked_add(2 * u16::from(is_new_line))
+        {
+            Some(value) => self.unverified_lines = value | 1,
+            None => self.add_causes(RecountCauses::REPEATED_RECEIPT, id),
+        }
+    }
+
+    /// Whether a shipment to the row has an unverified line.
+    pub fn has_unverified_lines(&self) -> bool {
+        self.unverified_lines != 0
+    }
+
+    /// Returns whether the unverified lines had flagged the row.
+    pub(crate) fn remove_unverified_line(&mut self) -> bool {
+        let was_flagged = self.unverified_lines & 1 != 0;
+        self.unverified_lines = match self.unverified_lines {
+            ..4 => 0,
+            value => value - 2,
+        };
+        was_flagged
+    }
+
+    /// Ends the flags of earlier receipts, after a count that missed nothing.
+    pub(crate) fn clear_receipt_flags(&mut self) {
+        (self.may_have_stray_receipt, self.has_rejected_inflow) = (false, false);
+        self.unverified_lines &= !1;
+    }
+
     pub(crate) fn copy_causes(&mut self, source: &Self) {
         (self.causes, self.flag_log, self.flag_index) =
             (source.causes, source.flag_log, source.flag_index);
@@ -382,6 +425,7 @@ impl StockRow {
             && !self.is_listed()
             && self.reserved == 0
             && self.early_receipt_count == 0
+            && !self.has_unverified_lines()
     }
 }
 

@@ -1,5 +1,7 @@
 //! Goods in transit, and the counters of their receipts.
 
+use std::collections::BTreeSet;
+
 use kumo_ledger_frozen::formats::{Identity, Route, RowBuffer, emit_varint};
 use kumo_log::codec::{decode_zigzag, encode_zigzag, read_bytes, read_varint};
 use kumo_log::{DecodeError, codec};
@@ -8,7 +10,7 @@ use smallvec::{SmallVec, smallvec};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::stock::{decode_integers, encode_integers};
-use super::{Counter, LineRecord, ReceiptDigests, ReceiptItems, StockKey, Table};
+use super::{Counter, LineRecord, Parts, ReceiptDigests, ReceiptItems, StockKey, Table};
 use crate::shipment_code::ShipmentCode;
 
 /// The most final digits of a shipment's name that are its serial number in the key of a [`ReceiptRow`].
@@ -17,6 +19,9 @@ const MAX_SERIAL_DIGITS: usize = 6;
 const RECORDS_PREFIX: u8 = 0xff;
 /// Precedes the waybill after an amendment of the dispatch. No UTF-8 text has this byte either.
 const AMENDED_DISPATCH_PREFIX: u8 = 0xfe;
+/// Precede the [`Parts`] and the time of the dispatch, and those the other prefixes. No UTF-8 text has these bytes.
+const PARTS_PREFIX: u8 = 0xfd;
+const DISPATCH_TIME_PREFIX: u8 = 0xfc;
 /// From rules version 6 on, it is set in a stamp that does not identify the dispatch of the row's open lines.
 const UNKNOWN_DISPATCH_BIT: u64 = 1 << 21;
 
@@ -54,6 +59,11 @@ impl<'a> TransitLine<'a> {
         super::hash_instance(&self.names())
     }
 
+    /// Hashes its source and its destination.
+    pub fn hash_route(&self) -> u64 {
+        super::hash_instance(&[self.from, self.to])
+    }
+
     /// The stock rows of the source and the destination.
     pub fn stock_keys(&self) -> [StockKey<'a>; 2] {
         [self.from, self.to].map(|site| StockKey {
@@ -77,6 +87,10 @@ pub struct TransitRow<'a> {
     pub records: Vec<LineRecord>,
     /// From rules version 6 on, whether the last dispatch is amended. Its receipts may expect more than it has.
     pub has_amended_dispatch: bool,
+    /// From rules version 7 on, when the goods of the open lines left, in Unix seconds.
+    pub dispatched_at: Option<u64>,
+    /// From rules version 7 on, at most one record for each route. They can outlast the `lines`.
+    pub parts: Vec<Parts>,
 }
 
 impl<'a> TransitRow<'a> {
@@ -103,6 +117,14 @@ impl<'a> TransitRow<'a> {
             }
             lines.push(line);
         }
+        let (mut dispatched_at, mut parts) = (None, Vec::new());
+        if let [DISPATCH_TIME_PREFIX, rest @ ..] = value {
+            value = rest;
+            dispatched_at = Some(read_varint(&mut value)?);
+        }
+        if let [PARTS_PREFIX, bytes @ ..] = value {
+            (parts, value) = codec::decode_prefix("parts", bytes)?;
+        }
         let has_amended_dispatch = value.first() == Some(&AMENDED_DISPATCH_PREFIX);
         let (records, label) = match &value[has_amended_dispatch.into()..] {
             [RECORDS_PREFIX, bytes @ ..] => codec::decode_prefix("line records", bytes)?,
@@ -115,6 +137,8 @@ impl<'a> TransitRow<'a> {
             waybill,
             records,
             has_amended_dispatch,
+            dispatched_at,
+            parts,
         })
     }
 
@@ -138,8 +162,17 @@ impl<'a> TransitRow<'a> {
             previous = *line;
         }
         let has_records = !self.records.is_empty();
-        if self.waybill.is_some() || self.has_amended_dispatch || has_records {
+        let has_details = self.dispatched_at.is_some() || !self.parts.is_empty();
+        if has_details || self.waybill.is_some() || self.has_amended_dispatch || has_records {
             value.push(0);
+            if let Some(time) = self.dispatched_at {
+                value.push(DISPATCH_TIME_PREFIX);
+                emit_varint(time, |byte| value.push(byte));
+            }
+            if !self.parts.is_empty() {
+                value.push(PARTS_PREFIX);
+                value.extend_from_slice(&codec::encode(&self.parts));
+            }
             value.extend(self.has_amended_dispatch.then_some(AMENDED_DISPATCH_PREFIX));
             if has_records {
                 value.push(RECORDS_PREFIX);
@@ -206,8 +239,14 @@ impl<'a> TransitRow<'a> {
             .filter(|record| !record.is_expired(period) || self.get_quantity(line) != 0)
     }
 
-    /// Removes the records that [`Self::find_record`] ignores in `period`.
+    /// Removes the parts and the records that say nothing in `period`.
     pub(crate) fn remove_expired_records(&mut self, period: i64) {
+        if !self.parts.is_empty() {
+            let route_hashes = BTreeSet::from_iter(self.lines.iter().map(TransitLine::hash_route));
+            (self.parts).retain(|parts| {
+                parts.outlasts_lines(period) || route_hashes.contains(&parts.route_hash)
+            });
+        }
         if self.records.iter().any(|record| record.is_expired(period)) {
             let line_hashes = Vec::from_iter(self.lines.iter().map(TransitLine::hash_names));
             (self.records).retain(|record| {
@@ -218,7 +257,9 @@ impl<'a> TransitRow<'a> {
 
     /// Whether the row says no more in `period` than a missing one.
     pub(crate) fn is_expired(&self, period: i64) -> bool {
-        self.lines.is_empty() && self.records.iter().all(|record| record.is_expired(period))
+        self.lines.is_empty()
+            && self.records.iter().all(|record| record.is_expired(period))
+            && !self.parts.iter().any(|parts| parts.outlasts_lines(period))
     }
 
     /// Adds the quantity of `posting` to its account, and returns the old and the new balance.

@@ -3,6 +3,7 @@
 use kumo_view::Reason;
 
 use super::{Executor, Mode, describe_stock};
+use crate::Addition;
 use crate::operation::{Count, Observed, ReconcileLine};
 use crate::reason::{CONCURRENT_COUNT, INSUFFICIENT_STOCK, NOT_OWNER};
 use crate::rows::{Recording, RecountCauses, StockRow, Table};
@@ -72,9 +73,17 @@ impl Executor<'_> {
                     }
                     observed_balance = row.balance;
                     row.remove_causes(RecountCauses::all());
-                    (row.may_have_stray_receipt, row.has_rejected_inflow) = (false, false);
+                    row.clear_receipt_flags();
                 }
                 variance = count.counted as i64 - observed_balance;
+                // The count that it may have missed may have subtracted the same loss. A reconcile decides that.
+                if has_missed_count
+                    && previous_count.exists()
+                    && (0..self.period - 1).contains(&writer.period)
+                    && self.has(Addition::DeferredOutdatedCounts)
+                {
+                    variance = variance.max(0);
+                }
                 row.balance = self.add_quantity(row.balance, variance);
                 self.record_effect(count.stock, [variance; 2]);
             }

@@ -66,6 +66,7 @@ fn declare_operation_keys(operation: &Operation<'_>, has_large_rows: bool, keys:
         Action::Mutate(mutation) if has_large_rows => {
             declare_key(keys, Table::Value, &[mutation.key])
         }
+        Action::PatchValue { key, .. } if has_large_rows => declare_key(keys, Table::Value, &[key]),
         Action::Transact(conditions, mutations) if has_large_rows => {
             for key in (conditions.iter().map(|condition| condition.key))
                 .chain(mutations.iter().map(|mutation| mutation.key))

@@ -78,7 +78,7 @@ fn is_return(movement: &Movement<'_>) -> bool {
 }
 
 /// Whether `operation` is a `handoff.accept` whose writer saw no offer.
-fn is_early_acceptance(operation: &Operation<'_>) -> bool {
+pub(super) fn is_early_acceptance(operation: &Operation<'_>) -> bool {
     operation.type_tag == tag::HANDOFF_ACCEPT && operation.observed.instance.is_none()
 }
 
@@ -107,7 +107,12 @@ impl Executor<'_> {
         let writer_period = repost.map_or(self.writer_period, |repost| repost.writer_period);
         let is_dispatch = matches!(movement.kind, MovementKind::Dispatch(_));
         let had_row = self.transaction.get(slot).is_some();
-        let records = self.post_transit(slot, name, is_dispatch.then_some(id), waybill, postings);
+        let dispatch = is_dispatch.then(|| {
+            let recording = self.describe_recording(None, &operation.observed);
+            let time = repost.map_or(Some(recording.recorded_at), |repost| repost.target_time);
+            (id, movement.options.occurred_at.or(time))
+        });
+        let records = self.post_transit(slot, name, dispatch, waybill, postings);
         if !self.has_rules_6() {
             return;
         }
@@ -177,6 +182,49 @@ impl Executor<'_> {
                 this.record_receipt(line, receipt, &operation.observed);
             },
         );
+    }
+
+    /// Posts the transit of `receipt`, which is a part or a closure, and takes from the closures' losses what that lacks.
+    /// For each line, `lines` have the quantity whose dispatch is not posted yet, and the earlier closure.
+    pub(super) fn post_beside_closure(
+        &mut self,
+        slot: Slot,
+        name: &[u8],
+        receipt: &Movement<'_>,
+        lines: &[(i64, Option<LastReceipt>)],
+    ) {
+        let row_stamp = Some(self.read_transit(slot).stamp);
+        let records = self.post_transit(slot, name, None, None, receipt.transit_postings());
+        self.update_line_records(slot, receipt, &records, None, &mut |this, index, line| {
+            let (
+                Line {
+                    quantity, expected, ..
+                },
+                (undispatched_quantity, closure),
+            ) = (receipt.lines[index], lines[index]);
+            let own_receipt = LastReceipt {
+                id: this.context.id,
+                indexes: [this.target_index, index],
+                quantity,
+                expected,
+                stated_expected: None,
+                is_acceptance: false,
+                is_return: false,
+                missing_offer_count: 0,
+                row_stamp,
+            };
+            for mut other in [own_receipt].into_iter().chain(closure) {
+                let deficit = (line.balance + undispatched_quantity).min(0).unsigned_abs();
+                let expected = other.expected - deficit.min(other.compute_loss());
+                this.amend_expected(line, &mut other, expected);
+                other.stated_expected = Some(expected);
+                let has_loss =
+                    |last: LastReceipt| last.id == this.context.id && last.compute_loss() > 0;
+                if !line.record.receipt.is_some_and(has_loss) {
+                    line.record.receipt = Some(other);
+                }
+            }
+        });
     }
 
     /// Flags the destination of the posted `dispatch` if its writer has missed a receipt of its item that has taken the

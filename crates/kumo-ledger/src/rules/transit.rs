@@ -14,7 +14,7 @@ use crate::rows::{
     GoodsDigest, LineRecord, ReceiptDigests, ReceiptRow, RecountCauses, Table, TransitLine,
     TransitRow,
 };
-use crate::{MAX_TRANSIT_ROW_BYTES, tag};
+use crate::{Addition, MAX_TRANSIT_ROW_BYTES, tag};
 
 /// The causes that put the rows at both ends of a shipment in doubt.
 const ROUTE_CAUSES: RecountCauses =
@@ -45,6 +45,8 @@ impl Executor<'_> {
             .and_then(|shipment| self.take_large_slot(Table::Transit, shipment.name));
         let (mut needs_transit, mut receipts) = (false, None);
         let mut route_causes = ROUTE_CAUSES;
+        let mut part = (transit_slot.filter(|_| !self.is_rejected()))
+            .and_then(|slot| self.find_part(slot, movement, operation));
         if let MovementKind::Receipt(shipment) = movement.kind {
             // Without a posting or a conflict, nothing else would contradict a return of the same goods.
             route_causes |= RecountCauses::REJECTED_ENTRY;
@@ -83,7 +85,12 @@ impl Executor<'_> {
                     false => operation.observed.counter.unwrap_or(0),
                 };
             let items = movement.lines.iter().map(|line| [line.item, line.lot]);
-            if has_missed_receipt
+            if !self.writer_period.is_outdated
+                && let Some(part) = &mut part
+                && part.compare_receipts(movement, operation, &row, first_period)
+            {
+                // The sum of the parts shows whether one repeats another.
+            } else if has_missed_receipt
                 && self.has_rules_6()
                 && !self.writer_period.is_outdated
                 && let Some(slot) = transit_slot
@@ -118,7 +125,10 @@ impl Executor<'_> {
                     self.record_paper_number(shipment.name, movement);
                 }
                 self.mark_return(shipment, movement);
-                self.post_shipment(slot, shipment.name, movement, operation, None);
+                match part {
+                    Some(part) => self.post_part((slot, shipment.name), part, movement, operation),
+                    None => self.post_shipment(slot, shipment.name, movement, operation, None),
+                }
             }
             let line = movement.lines[0];
             if operation.type_tag == tag::HANDOFF_ACCEPT && line.quantity > line.expected {
@@ -133,6 +143,7 @@ impl Executor<'_> {
         if let Some((slot, is_first_of_trip)) = receipts {
             let is_complete = is_first_of_trip
                 && !self.is_rejected()
+                && !movement.options.closes
                 && transit_slot.is_some_and(|slot| self.read_transit(slot).lines.is_empty());
             let digests = match is_complete {
                 true => [GoodsDigest::COMPLETE; 2],
@@ -304,13 +315,13 @@ impl Executor<'_> {
         self.read_transit(slot).covers(receipt.transit_postings())
     }
 
-    /// Removes the record of each line that it changes. Returns all records that the row had. `dispatch_id` is the
-    /// entry of `postings`, if they are a new dispatch.
+    /// Removes the record of each line that it changes. Returns all records that the row had. `dispatch` has the
+    /// entry and the time of `postings`, if they are a new dispatch.
     pub(super) fn post_transit<'b>(
         &mut self,
         slot: Slot,
         name: &[u8],
-        dispatch_id: Option<EntryId>,
+        dispatch: Option<(EntryId, Option<u64>)>,
         waybill: Option<&[u8]>,
         postings: impl Iterator<Item = TransitLine<'b>>,
     ) -> Vec<LineRecord> {
@@ -319,7 +330,10 @@ impl Executor<'_> {
         if row.lines.is_empty() {
             row.stamp = compute_row_stamp(name, self.context.id);
         }
-        match dispatch_id {
+        if let Some((_, time)) = dispatch.filter(|_| self.has(Addition::DispatchTime)) {
+            row.dispatched_at = time;
+        }
+        match dispatch.map(|(id, _)| id) {
             _ if !self.has_rules_6() => {}
             Some(id) if row.open_lines().next().is_none() => {
                 row.stamp = compute_row_stamp(name, id)
@@ -330,9 +344,16 @@ impl Executor<'_> {
         row.remove_expired_records(self.period);
         let old_records = row.records.clone();
         row.waybill = waybill.or(row.waybill);
+        let mut dispatched_route = None;
         for posting in postings {
             let (old_quantity, new_quantity) = row.add_posting(posting);
             self.add_quantity(new_quantity, 0);
+            if let Some(parts) =
+                (row.parts.iter_mut()).find(|parts| parts.route_hash == posting.hash_route())
+            {
+                self.update_parts(parts, &posting, new_quantity, dispatch.is_some());
+                dispatched_route = dispatch.and(Some(parts.route_hash));
+            }
             if posting.quantity != 0 && !row.records.is_empty() {
                 let line_hash = posting.hash_names();
                 row.records.retain(|record| record.line_hash != line_hash);
@@ -345,6 +366,12 @@ impl Executor<'_> {
                     row.early_receipt_count = row.early_receipt_count.saturating_add_signed(change)
                 });
             }
+        }
+        if let Some(parts) =
+            (row.parts.iter_mut()).find(|parts| Some(parts.route_hash) == dispatched_route)
+        {
+            // A second dispatch starts another trip.
+            parts.is_closed &= !std::mem::replace(&mut parts.has_dispatch, true);
         }
         // An early receipt beside an open line of its name probably has a mistyped site, item or lot.
         if row.lines.len() > 1 && row.open_lines().next().is_some() {
@@ -368,6 +395,7 @@ impl Executor<'_> {
         }
         if row.lines.is_empty() {
             (row.stamp, row.waybill, row.has_amended_dispatch) = (0, None, false);
+            row.dispatched_at = None;
         }
         match row.encode() {
             value if value.len() <= MAX_TRANSIT_ROW_BYTES => self.transaction.put(slot, &value),

@@ -1,10 +1,12 @@
 //! Keys and values.
 
+use kumo_schema::patch::apply_merge_patch;
 use kumo_schema::value::{are_values_equal, parse_integer};
 
 use super::{Executor, quote_name};
+use crate::MAX_VALUE_BYTES;
 use crate::operation::{Condition, Mutation, ValueChange};
-use crate::reason::CONDITION_FAILED;
+use crate::reason::{CONDITION_FAILED, OVERFLOW};
 use crate::rows::Table;
 
 impl Executor<'_> {
@@ -33,6 +35,22 @@ impl Executor<'_> {
         mutations
             .iter()
             .for_each(|mutation| self.mutate_value(mutation));
+    }
+
+    pub(super) fn patch_value(&mut self, key: &[u8], patch: &[u8]) {
+        let Some(slot) = self.take_large_slot(Table::Value, key) else {
+            return;
+        };
+        match apply_merge_patch(self.transaction.get(slot), patch) {
+            value if value.len() <= MAX_VALUE_BYTES => self.transaction.put(slot, &value),
+            value => self.reject(OVERFLOW, || {
+                format!(
+                    "the value of key {} would have {} bytes; the limit is {MAX_VALUE_BYTES}",
+                    quote_name(key),
+                    value.len()
+                )
+            }),
+        }
     }
 
     pub(super) fn mutate_value(&mut self, mutation: &Mutation<'_>) {

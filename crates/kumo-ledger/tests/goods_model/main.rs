@@ -10,6 +10,7 @@ mod faults;
 mod fleet;
 mod index_batches;
 mod late_movements;
+mod parts;
 mod scenarios;
 mod variances;
 mod waybill_numbers;
@@ -95,6 +96,11 @@ fn no_row_is_wrong_and_unflagged() {
 #[test]
 fn no_row_is_wrong_and_unflagged_after_amendments() {
     check_seeds(world::FIRST_AMENDMENT_SEED..world::FIRST_AMENDMENT_SEED + 200);
+}
+
+#[test]
+fn no_row_is_wrong_and_unflagged_with_closures_and_a_raise_from_rules_6() {
+    check_seeds(world::FIRST_CLOSURE_SEED..world::FIRST_CLOSURE_SEED + 200);
 }
 
 #[test]

@@ -618,3 +618,27 @@ fn no_order_is_inferred_from_a_count_that_cleared_another_cause() {
     scenario.write_after(1, SECOND, build_issue(), None);
     assert_eq!(scenario.reconcile_row(&[FIRST, SECOND]), (70, true));
 }
+
+#[test]
+fn an_outdated_count_does_not_subtract_a_loss_twice() {
+    // The other device's count finds the same loss, or has preceded both it and the absence.
+    for is_missed in [true, false] {
+        let mut scenario = Scenario::new();
+        let build_count = |counted| json!({"type": "stock.count", "site": "camp", "item": "rice", "counted": counted});
+        if !is_missed {
+            scenario.write_after(60, SECOND, build_count(100), None);
+            scenario.reconcile_row(&[SECOND, FIRST]);
+        }
+        scenario.write_after(60, FIRST, build_count(60), None);
+        if is_missed {
+            scenario.write_after(60, SECOND, build_count(60), None);
+        }
+        let issue = json!({"type": "stock.issue", "site": "camp", "item": "rice", "quantity": 50});
+        scenario.write_after(60, FIRST, issue, None);
+        scenario.fleet.synchronize_with_hub(SECOND);
+        (0..2).for_each(|_| scenario.fleet.start_period());
+        let row = scenario.reconcile_row(&[FIRST]);
+        assert_eq!(list_conflicts(scenario.fleet.confirmed_view()), []);
+        assert_eq!(row, (10, false));
+    }
+}

@@ -10,6 +10,7 @@ mod fixture;
 mod late_decisions;
 mod losses;
 mod migration;
+mod parts;
 mod periods;
 mod pinned;
 mod policies;

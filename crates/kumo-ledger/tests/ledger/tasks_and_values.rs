@@ -155,3 +155,59 @@ fn operations_on_a_rejected_task_leave_another_with_its_uuid_alone() {
         view.write("bo", build_task("claim", name));
     }
 }
+
+#[test]
+fn concurrent_patches_of_different_members_both_survive() {
+    let build_patch = |patch| json!({"type": "kv.patch", "key": "patient", "patch": patch});
+    let mut view = View::new();
+    view.write(
+        "ana",
+        build_patch(json!({"status": "waiting", "notes": {"bed": 4}})),
+    );
+    let patches = [
+        view.write_offline(
+            "ana",
+            build_patch(json!({"notes": {"allergy": "penicillin"}})),
+        ),
+        view.write_offline(
+            "ben",
+            build_patch(json!({"status": "admitted", "notes": {"bed": null}})),
+        ),
+    ];
+    for order in [[0, 1], [1, 0]] {
+        let mut view = view.clone();
+        assert_eq!(order.map(|index| view.merge(&patches[index])), [APPLIED; 2]);
+        let value = view.get_value(Table::Value, &["patient"]).unwrap();
+        assert_eq!(
+            serde_json::from_slice::<serde_json::Value>(value).unwrap(),
+            json!({"status": "admitted", "notes": {"allergy": "penicillin"}})
+        );
+    }
+    view.write("ana", build_patch(json!({"scan": "x".repeat(40_000)})));
+    view.assert_refused(
+        "ana",
+        build_patch(json!({"photo": "x".repeat(40_000)})),
+        "overflow",
+    );
+}
+
+#[test]
+fn the_additions_of_rules_7_are_malformed_under_rules_6() {
+    let receipt = json!({"type": "shipment.receive", "shipment": "s", "from": "north", "to": "south", "site": "south",
+        "lines": [{"item": "rice", "expected": 5, "quantity": 5}]});
+    let fields = [
+        json!({"closes": true}),
+        json!({"waybill": "7"}),
+        json!({"lines": [{"item": "rice", "expected": 5, "quantity": 5, "sent": 9}]}),
+    ];
+    let receipts = fields.map(|fields| merge_objects(receipt.clone(), fields));
+    let patch = json!({"type": "kv.patch", "key": "k", "patch": {}});
+    for operation in receipts.into_iter().chain([patch]) {
+        let bytes = kumo_ledger::parse_operation(operation.to_string().as_bytes()).unwrap();
+        assert_eq!(kumo_ledger::get_required_rules_version(&bytes), 7);
+        let mut view = View::with_version(6);
+        let batch = build_batch([build_stock("receive", json!({"quantity": 1})), operation]);
+        assert_eq!(view.force("ana", batch).1, "malformed");
+        assert_eq!(view.list_tables(), "");
+    }
+}

@@ -310,7 +310,14 @@ fn second_scan_is_refused_after_a_concurrent_amendment_of_the_dispatch() {
         "--quantity",
         "98",
     ]);
-    device.run_json(&["waybill", "receive", &codes, "--arrived", "rice=97"]);
+    device.run_json(&[
+        "waybill",
+        "receive",
+        &codes,
+        "--arrived",
+        "rice=97",
+        "--close",
+    ]);
     device.reconnect(&hub);
     device.assert_command_fails(&["waybill", "receive", &codes], b"", "has been received");
 }

@@ -11,7 +11,7 @@ use super::shipments::Truck;
 use super::{FIRST_DELIVERY_SEED, Feature, RecordKind, RowKey, World, iter_row_keys, read_row};
 use crate::fleet::{FIRST_PERIOD_RULES_VERSION, Precheck};
 
-pub(super) fn read_loss(view: &Replay<'_>, (site, item): RowKey) -> i64 {
+pub fn read_loss(view: &Replay<'_>, (site, item): RowKey) -> i64 {
     let key = Table::Loss.encode_key(&[site.as_bytes(), item.as_bytes(), b""]);
     (view.rows().get(&key)).map_or(0, |value| decode_record(value).unwrap())
 }

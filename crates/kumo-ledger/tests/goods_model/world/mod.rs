@@ -18,6 +18,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde_json::{Value, json};
 
+pub use self::accounts::read_loss;
 pub use self::checks::{Statistics, list_conflicts, read_row};
 use self::deferred::DeferredRecord;
 use self::shipments::Truck;
@@ -36,6 +37,8 @@ pub const FIRST_AMENDMENT_SEED: u64 = 1_000_000_000;
 pub const FIRST_DELIVERY_SEED: u64 = 2_000_000_000;
 /// The histories from this seed on also have diverted deliveries, short early acceptances, and more acknowledgments.
 pub const FIRST_DIVERSION_SEED: u64 = 3_000_000_000;
+/// The histories from this seed on also have receipts with `sent` and `closes`, and may start under rules version 6.
+pub const FIRST_CLOSURE_SEED: u64 = 4_000_000_000;
 
 /// A site and an item.
 type RowKey = (&'static str, &'static str);
@@ -83,6 +86,8 @@ pub enum Feature {
     LossAcknowledgments,
     DivertedDeliveries,
     ShortEarlyAcceptances,
+    Closures,
+    Rules6,
 }
 
 const DELIVERY_FEATURES: [Feature; 10] = {
@@ -267,10 +272,15 @@ impl World {
             ];
             features.extend(added_features.into_iter().filter(|_| random.random()));
         }
+        if seed >= FIRST_CLOSURE_SEED {
+            features.extend([Feature::Closures, Feature::PartialDeliveries]);
+            features.extend(random.random_bool(0.3).then_some(Feature::Rules6));
+        }
         features.extend(fault.iter().flat_map(|fault| fault.list_needed_features()));
         let rules_version = match features.contains(&Feature::EarlierRules) {
             true => choose_value(&mut random, &[1, 2, 3, 4, 4, 4]),
             false if features.contains(&Feature::Rules5) => FIRST_PERIOD_RULES_VERSION,
+            false if features.contains(&Feature::Rules6) => kumo_ledger::RULES_VERSION_6,
             false => max_rules_version,
         };
         let mut fleet = Fleet::new(seed, SITES.len() * DEVICES_PER_SITE, rules_version, fault);

@@ -1,5 +1,6 @@
 //! Trucks carry goods between sites. Clerks record both ends, sometimes twice or under a wrong name.
 
+use kumo_ledger::Addition;
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 use serde_json::{Value, json};
@@ -190,7 +191,7 @@ impl World {
         }
         let task = (kind == RecordKind::Movement).then(|| self.claim_unloading_task(&mut draft));
         let rules_version = self.fleet.get_rules_version(draft.node);
-        let receipts = truck.list_receipts(
+        let mut receipts = truck.list_receipts(
             &truck.receipt_name,
             site,
             rules_version,
@@ -198,6 +199,13 @@ impl World {
             // Under a mistyped name, no entry would have the offered quantity.
             self.is_enabled(Feature::ShortEarlyAcceptances) && truck.receipt_name == truck.name,
         );
+        if self.is_enabled(Feature::Closures)
+            && Addition::Parts.is_in(rules_version)
+            && site == truck.to
+            && let Some(receipt) = receipts.last_mut()
+        {
+            self.add_part_fields(receipt, truck);
+        }
         // A refused receipt without its goods names no row, so no clerk saves one.
         let skips_prechecks = self.features.take(&Feature::SkippedPrechecks);
         let is_saved = receipts.into_iter().any(|receipt| {
@@ -224,6 +232,22 @@ impl World {
             );
         }
         is_saved
+    }
+
+    /// Gives each line of `receipt` the quantity on the waybill of `truck`. A short one closes its lines.
+    fn add_part_fields(&self, receipt: &mut Value, truck: &Truck) {
+        let parts = (self.trucks.iter()).filter(|other| other.dispatch == truck.dispatch);
+        for (index, (item, expected, quantity)) in truck.lines.iter().enumerate() {
+            let lines = parts.clone().flat_map(|part| &part.lines);
+            let sent: i64 = lines
+                .filter(|line| line.0 == *item)
+                .map(|line| line.1)
+                .sum();
+            receipt["lines"][index]["sent"] = sent.into();
+            if quantity < expected {
+                receipt["closes"] = true.into();
+            }
+        }
     }
 
     pub(super) fn receive_truck(&mut self) {
@@ -266,6 +290,19 @@ impl World {
         }
     }
 
+    /// Whether a second receipt of `truck` may make the parts of its dispatch add up exactly, which flags nothing.
+    fn may_fill_dispatch(&self, truck: &Truck) -> bool {
+        let parts = (self.trucks.iter()).filter(|other| other.dispatch == truck.dispatch);
+        let (item, _, quantity) = truck.lines[0];
+        let lines = parts
+            .flat_map(|part| &part.lines)
+            .filter(|line| line.0 == item);
+        let (sent, arrived) = lines.fold((0, 0), |sums, line| (sums.0 + line.1, sums.1 + line.2));
+        truck.is_part
+            && Addition::Parts.is_in(self.fleet.max_rules_version)
+            && [quantity, arrived].contains(&(sent - quantity))
+    }
+
     /// Reports a delivery again, or reports a delivered truck as returned.
     pub(super) fn write_false_receipt(&mut self) {
         let Some((index, mut truck)) = self.choose_truck(|truck| truck.delivery.is_some()) else {
@@ -286,6 +323,7 @@ impl World {
                 .attempts
                 .iter()
                 .any(|&id| self.fleet.is_held(node, id));
+        let is_undecidable = is_undecidable || (site == truck.to && self.may_fill_dispatch(&truck));
         let precheck = if self.is_sampled(Feature::SkippedPrechecks, 0.5) {
             Precheck::Off
         } else {

@@ -1,0 +1,186 @@
+// Closes a shipment as short, and lists and prints the shipments that have arrived.
+
+/** @import {Operation, Shipment} from "./api.js" */
+import { getJson, postDraft } from "./api.js";
+import { printPage } from "./app.js";
+import { getNodeTime } from "./clock.js";
+import { addDetail, createButton, createElement, createTable, createWarning, getElement } from "./dom.js";
+import { InputError, NOTE_FIELD } from "./fields.js";
+import { openListDialog } from "./history.js";
+import {
+  describeAge,
+  describeFailure,
+  describeItem,
+  describeLines,
+  describeOperation,
+  describeTime,
+  isolateName,
+} from "./text.js";
+import { createWriteButton } from "./writes.js";
+
+/**
+ * @typedef {{time: string, writer: string, operator: string | null, kind: string}} DeliveryEntry
+ * @typedef {{item: string, lot: string, sent: number | null, received: number, returned: number, lost: number, in_transit: number}} DeliveryLine
+ * @typedef {Omit<Shipment, "lines"> & {dispatches: DeliveryEntry[], receipts: DeliveryEntry[], lines: DeliveryLine[], has_both_ends: boolean}} Delivery
+ * @typedef {{name: string, seconds_since_contact: number | null}} Writer
+ */
+
+const MAX_NAMED_WRITER_COUNT = 10;
+const PAGE_LIMIT = 50;
+/** @type {Record<string, string>} */
+const ENTRY_LABELS = { closure: "closed as short by ", return: "taken back by " };
+
+/** Returns the body of the node's page `html`, and a button that prints it. @param {string} html @param {AbortSignal} signal That of its dialog. */
+export function createPrintout(html, signal) {
+  // The node has escaped every name. The policy forbids the page's inline style, so only its body is parsed.
+  const [page] = new DOMParser().parseFromString(html.slice(html.indexOf("<body")), "text/html").body.children;
+  const printContent = () => {
+    getElement("printout").replaceChildren(page.cloneNode(true));
+    printPage();
+  };
+  signal.addEventListener("abort", () => getElement("printout").replaceChildren());
+  return { page, printButton: createButton("Print", printContent, "primary") };
+}
+
+/** @param {string} [dispatchedAt] */
+export function describeDispatchAge(dispatchedAt) {
+  return dispatchedAt ? `sent ${describeAge((getNodeTime() - Date.parse(dispatchedAt)) / 1000)}` : "";
+}
+
+/** @param {Writer[]} writers */
+function describeUnseenParts(writers) {
+  const names = writers
+    .slice(0, MAX_NAMED_WRITER_COUNT)
+    .map(
+      ({ name, seconds_since_contact: seconds }) =>
+        `${isolateName(name)} (${seconds === null ? "no contact" : `last contact ${describeAge(seconds)}`})`,
+    );
+  const others = writers.length > names.length ? ` and ${writers.length - names.length} more` : "";
+  return `These devices may have received parts that this one has not seen: ${names.join(", ")}${others}.`;
+}
+
+/** @param {string} shipment @param {{item: string, lot: string}} [goods] */
+function createClosureEditor(shipment, goods) {
+  const status = createElement("div", { role: "status" }, "Reading…");
+  /** @type {Operation | undefined} */
+  let closure;
+  const showDraft = (/** @type {{operation: Operation, unsynchronized_writers: Writer[]}} */ draft) => {
+    const { operation, unsynchronized_writers: writers } = draft;
+    /** @type {{item: string, lot: string, expected: number}[]} */
+    const lines = operation.lines.filter(
+      (/** @type {any} */ { item, lot }) => !goods || (item === goods.item && lot === goods.lot),
+    );
+    if (lines.length === 0) throw new InputError("these goods are no longer in transit");
+    closure = { ...operation, lines };
+    const loss = describeLines(lines.map((line) => ({ ...line, quantity: line.expected })));
+    const advice = operation.closes
+      ? "Such a part still counts when it merges, and reduces the loss."
+      : "Connect them first.";
+    status.replaceChildren(
+      createElement("p", {}, `${loss} will count as lost.`),
+      writers.length > 0 ? createElement("p", {}, `${describeUnseenParts(writers)} ${advice}`) : "",
+    );
+  };
+  postDraft("closure", shipment)
+    .then(showDraft)
+    .catch((error) =>
+      status.replaceChildren(createElement("span", { role: "alert" }, `Not read: ${describeFailure(error)}.`)),
+    );
+  const readValues = () => {
+    if (!closure) throw new InputError("the shipment has not been read");
+    return closure;
+  };
+  return { elements: [status], readValues };
+}
+
+/** @param {string} shipment @param {string} [waybill] @param {{item: string, lot: string}} [goods] With it, only that line is closed. */
+export function createCloseButton(shipment, waybill, goods) {
+  return createWriteButton("Close as short", {
+    title: `Close waybill ${isolateName(waybill ?? shipment)} as short`,
+    fields: [NOTE_FIELD],
+    createEditor: () => createClosureEditor(shipment, goods),
+    buildRequest: (body) => ({
+      path: "/v1/operations",
+      body,
+      description: describeOperation(/** @type {Operation} */ (body)),
+    }),
+  });
+}
+
+/** @param {string} site @param {string} shipment */
+function openDeliveryNote(site, shipment) {
+  return openListDialog("Delivery note", "The delivery note is not available", async (container, signal) => {
+    const { html } = await getJson("/v1/delivery-note", { site, shipment }, signal);
+    const { page, printButton } = createPrintout(html, signal);
+    container.append(createElement("div", { className: "fields" }, printButton), page);
+  });
+}
+
+/** @param {DeliveryEntry[]} entries */
+function describeEntries(entries) {
+  return createElement(
+    "div",
+    {},
+    ...entries.map(({ time, writer, operator, kind }) =>
+      addDetail(describeTime(time), `${ENTRY_LABELS[kind] ?? ""}${isolateName(operator ?? writer)}`),
+    ),
+  );
+}
+
+/** @param {DeliveryLine} line */
+function listDifferences(line) {
+  const excess = line.received - (line.sent ?? line.received);
+  return Object.entries({ lost: line.lost, "too many": excess, returned: line.returned, "in transit": line.in_transit })
+    .filter(([, quantity]) => quantity > 0)
+    .map(([label, quantity]) =>
+      createElement("div", {}, createWarning(`${quantity.toLocaleString()} ${label}`), ` ${describeItem(line)}`),
+    );
+}
+
+/** @param {string} site @param {Delivery} delivery */
+function createDeliveryRow(site, { shipment, waybill, from, to, dispatches, receipts, lines }) {
+  const goods = describeLines(lines.map((line) => ({ ...line, quantity: line.received })));
+  const cells = [
+    addDetail(waybill ?? shipment, `${isolateName(from)} to ${isolateName(to)}`),
+    describeEntries(dispatches),
+    describeEntries(receipts),
+    createElement("div", {}, goods, ...lines.flatMap(listDifferences)),
+    createButton("Delivery note", () => openDeliveryNote(site, shipment)),
+  ];
+  return { key: [shipment, from, to], cells };
+}
+
+/** Lists the shipments from and to `site`, from the last one that changed. @param {string} site */
+export function openDeliveries(site) {
+  return openListDialog(
+    `Deliveries from and to ${isolateName(site)}`,
+    "The deliveries are not available",
+    async (container, signal) => {
+      /** @type {Delivery[]} */
+      const deliveries = [];
+      const showPage = async (after = "") => {
+        const { items, next } = await getJson("/v1/deliveries", { site, after, limit: PAGE_LIMIT }, signal);
+        deliveries.push(...items);
+        const showNextPage = () => {
+          moreButton.remove();
+          return showPage(next).catch((error) =>
+            container.append(createElement("p", { role: "alert" }, `Not read: ${describeFailure(error)}.`), moreButton),
+          );
+        };
+        const moreButton = createButton("Show earlier ones", showNextPage);
+        container.replaceChildren(
+          deliveries.every((delivery) => delivery.has_both_ends)
+            ? ""
+            : createElement("p", {}, "No hub answered, so the other sites' entries may be missing."),
+          createTable(
+            ["Waybill", "Sent", "Received", "Arrived", ""],
+            deliveries.map((delivery) => createDeliveryRow(site, delivery)),
+            "No shipment has left or reached this site.",
+          ),
+          next ? moreButton : "",
+        );
+      };
+      await showPage();
+    },
+  );
+}
