@@ -27,7 +27,7 @@ pub struct ExportQuery {
     from_checkpoint: Option<u64>,
     /// Whether the node's snapshot replaces the history before it. Such a bundle starts any device, and is no backup.
     #[serde(default)]
-    view: bool,
+    from_snapshot: bool,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -48,11 +48,11 @@ pub async fn export_bundle(
 ) -> ApiResult {
     let ExportQuery {
         from_checkpoint,
-        view,
+        from_snapshot,
     } = parameters.route;
-    if view && from_checkpoint.is_some() {
+    if from_snapshot && from_checkpoint.is_some() {
         return Err(ApiError::bad_request(
-            "`view` and `from_checkpoint` exclude each other",
+            "`from_snapshot` and `from_checkpoint` exclude each other",
         ));
     }
     let lengths = state
@@ -63,7 +63,7 @@ pub async fn export_bundle(
         .unwrap_or_default();
     let (writer, reader) = tokio::io::duplex(BUFFER_BYTES);
     let export = tokio::spawn(async move {
-        match view {
+        match from_snapshot {
             true => state.node.export_view_bundle(writer).await,
             false => state.node.export_bundle(from_checkpoint, writer).await,
         }

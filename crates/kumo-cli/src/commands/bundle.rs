@@ -209,7 +209,7 @@ async fn download_bundle(
     let request = client
         .build_request(Method::GET, "/v1/bundle")
         .query(&[("from_checkpoint", from_checkpoint)])
-        .query(&[("view", has_view.then_some(true))]);
+        .query(&[("from_snapshot", has_view.then_some(true))]);
     let mut response = client.send_request(request).await?;
     let progress = create_progress_bar("bytes", None);
     while let Some(chunk) = client

@@ -125,3 +125,47 @@ fn a_promoted_hub_without_old_outcomes_answers_catching_up_until_it_has_them() {
     }
     assert_eq!(hub.get_items(paths[0]), founder.get_items(paths[0]));
 }
+
+#[test]
+fn a_bundle_with_a_view_starts_a_wiped_tablet_after_damaged_copies_of_it() {
+    let mut hub = TestNode::start_founder();
+    let mut tablet = hub.start_member("tablet", &["writer"]);
+    assert!(tablet.terminate());
+    hub.write_until_snapshot();
+    hub.write_confirmed(&[build_receive("north", "rice", 5)]);
+    let expected_stock = hub.get_items("/v1/stock");
+    let path = hub.get_path("view.kumo");
+    let path = path.to_str().unwrap();
+    hub.run_json(&["bundle", "export", path, "--view"]);
+    hub.kill();
+    std::fs::remove_dir_all(tablet.data_directory().join("data")).unwrap();
+    tablet.start(&[]);
+    let bytes = std::fs::read(path).unwrap();
+    let mut damaged_bytes = bytes.clone();
+    damaged_bytes[bytes.len() / 2] ^= 1;
+    for (content, expected_cause) in [
+        (&bytes[..bytes.len() / 2], "truncated"),
+        (&damaged_bytes[..], "damaged"),
+    ] {
+        let copy_path = tablet.get_path("copy.kumo");
+        std::fs::write(&copy_path, content).unwrap();
+        let output = (tablet.build_command(&["bundle", "import", copy_path.to_str().unwrap()]))
+            .output()
+            .unwrap();
+        let message = String::from_utf8_lossy(&output.stderr);
+        assert!(
+            !output.status.success() && message.contains(expected_cause),
+            "{message}"
+        );
+        assert_eq!(tablet.get("/v1/status").body["state"], "catching_up");
+    }
+    tablet.run_json(&["bundle", "import", path]);
+    wait_until("the tablet is ready", || {
+        tablet.get("/v1/status").body["state"] == "ready"
+    });
+    assert_eq!(tablet.get_items("/v1/stock"), expected_stock);
+    assert_eq!(
+        tablet.get("/v1/status").body["counters"]["snapshot_jumps"],
+        1
+    );
+}
