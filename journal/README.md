@@ -39,6 +39,7 @@ directory and give it a line here. `scripts/check_links.py` checks that.
 - [Sharing an uplink between sites on one LAN](merge/shared-uplink.md)
 - [Following the fleet on a thin link](merge/thin-links.md)
 - [Following the fleet cheaply](merge/following.md)
+- [Metered links](merge/budget.md)
 - [Finding peers after an address change or a LAN outage](merge/address-changes.md)
 - [Link protocol 3](merge/link-protocol-3.md)
 

@@ -12,6 +12,9 @@ use kumo_log::{
 use kumo_replica::{BranchRequest, Destination, RpcMessage, RpcRequest, SignedRequest};
 use kumo_replica::{Reply, Request};
 use kumo_store::snapshot::{RowChunker, SnapshotStore};
+use kumo_sync::budget::{
+    Allowance, BudgetMessage, Demand, Grant, SiteAccount, SiteReport, SiteState, UplinkRequest, ViewDelay,
+};
 use kumo_sync::replication::{Envelope, Message, TopicMessage, admission::AdmissionMessage};
 
 use crate::compression::{generate_entry_streams, generate_row_actions, generate_row_streams};
@@ -112,6 +115,7 @@ pub fn generate_seeds() -> BTreeMap<&'static str, Vec<Vec<u8>>> {
         AdmissionMessage::Backlog(u64::MAX),
     ];
     messages.extend(admission_messages.map(|message| message.to_message().encode().to_vec()));
+    messages.extend(list_budget_messages().map(|message| message.to_message().encode().to_vec()));
     let edits = || (0..48).map(|index| encode_step(index, &[index / 2, index * 5, 0, 1]));
     let list_selectors = || (0..48).chain(FIRST_AGED_SELECTOR..FIRST_AGED_SELECTOR + 48);
     let frames = [
@@ -555,4 +559,28 @@ pub(crate) fn generate_hub_queries() -> impl Iterator<Item = String> {
         r#""Unmarked":{"site":"north","start":0,"limit":2}"#,
     ];
     searches.map(|search| format!("{{{search}}}")).into_iter()
+}
+
+/// The sample network has no budget.
+fn list_budget_messages() -> [BudgetMessage; 4] {
+    let (key, mut account) = (kumo_log::PublicKey([1; 32]), SiteAccount::default());
+    account.record_own_usage((key, 20_000), Some(5_000_000), 1_000);
+    let allowance = Some(Allowance {
+        bytes_per_day: 5_000_000,
+        granted_count: 1,
+        balance_bytes: Some(u64::MAX),
+        is_full: false,
+    });
+    let (demand, delay) = (Demand::Upload, Some(ViewDelay::default()));
+    [
+        BudgetMessage::Request(UplinkRequest { demand, allowance }),
+        BudgetMessage::Grant(Grant {
+            checkpoint_count: 2,
+            present_age_ms: Some(u64::MAX),
+            granted_age_ms: None,
+            required_bytes: Some(u64::MAX),
+        }),
+        BudgetMessage::Site(SiteState { account, delay }),
+        BudgetMessage::Reports(vec![(key, SiteReport::default())]),
+    ]
 }

@@ -119,6 +119,10 @@ pub struct FleetItem {
     unconfirmed_count: Option<u64>,
     /// The merge on its uplink, if it is the relay of a merging site.
     merge: Option<Merge>,
+    /// What its site's relay has last reported, at most 30 minutes ago while it is in contact.
+    uplink: Option<super::uplink::SiteUplink>,
+    /// The bytes of today in that report.
+    site_bytes_today: Option<u64>,
 }
 
 impl From<&FleetMember> for FleetItem {
@@ -137,6 +141,8 @@ impl From<&FleetMember> for FleetItem {
             last_contact: time.map(|time| format!("{time:.0}")),
             seconds_since_contact: state.contact_age_ms.map(|age_ms| age_ms / 1000),
             unconfirmed_count: state.unconfirmed_count,
+            site_bytes_today: state.site_bytes_today,
+            uplink: state.uplink.as_ref().map(Into::into),
             merge: state.merge.is_active().then(|| state.merge.into()),
         }
     }

@@ -51,6 +51,7 @@ mod state;
 pub mod status;
 mod stocktakes;
 mod storage;
+pub mod uplink;
 mod waivers;
 mod waybills;
 mod work;
@@ -75,7 +76,7 @@ pub const DRAFTS_PATH: &str = "/v1/drafts/";
 
 /// Whether a request may change the node. `path` may have a gateway's prefix.
 pub fn is_write(method: &Method, path: &str) -> bool {
-    !method.is_safe() && !path.contains(DRAFTS_PATH)
+    !method.is_safe() && !path.contains(DRAFTS_PATH) && !path.ends_with("/v1/sync")
 }
 
 fn list_routes() -> OpenApiRouter<ApiState> {
@@ -145,6 +146,7 @@ fn list_routes() -> OpenApiRouter<ApiState> {
         .routes(routes!(invitations::post_invitation))
         .routes(routes!(rules::upgrade_rules))
         .routes(routes!(status::get_status))
+        .routes(routes!(uplink::sync_view))
         .routes(routes!(clock::put_clock))
         .routes(routes!(status::trust_disk))
         .routes(routes!(status::trust_hubs))

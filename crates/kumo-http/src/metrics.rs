@@ -45,6 +45,7 @@ fn build_registry(status: &Status, lengths: Lengths, requests: &RequestMetrics) 
         "CPU time of the process",
         ConstCounter::new(status.usage.cpu_seconds),
     );
+    status.uplink.register_metrics(&mut registry);
     requests.register_metrics(&mut registry);
     registry
 }

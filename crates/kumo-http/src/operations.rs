@@ -526,6 +526,7 @@ pub async fn wait_for_saved_entry(
         check_attachment(&reader, id).map_err(|error| ApiError::from(error).mark_saved())?;
     }
     if let Some(timeout) = confirmation_timeout {
+        let _demand = node.demand_confirmation(id);
         node.wait_until(timeout, || {
             read_latest().filter(|reader| is_settled(reader, id))
         })
@@ -593,6 +594,7 @@ pub async fn get_receipt(
         }
         Some(_) => {
             drop(reader);
+            let _demand = state.node.demand_confirmation(id);
             reader = state
                 .node
                 .wait_for_view(read.view_kind(), read.timeout(), |reader| {

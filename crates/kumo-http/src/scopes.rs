@@ -63,7 +63,7 @@ pub async fn check_scope(
     match (account.scope, path) {
         _ if is_read => {}
         (Scope::Owner, _) | (Scope::Shared | Scope::Clerk, "/v1/session") => {}
-        (Scope::Clerk, "/v1/idempotency-keys" | "/v1/shipment-codes") => {}
+        (Scope::Clerk, "/v1/idempotency-keys" | "/v1/shipment-codes" | "/v1/sync") => {}
         (Scope::Clerk, _)
             if path == "/v1/operations" || path.starts_with("/v1/conflict-groups/") =>
         {

@@ -158,6 +158,9 @@ pub struct Status {
     pub bytes_sent: u64,
     /// Bytes received from peers since the process started.
     pub bytes_received: u64,
+    /// The bytes and the budget of the site's uplink.
+    #[serde(default)]
+    pub uplink: super::uplink::Uplink,
     /// Executions of entries, repeated ones included.
     pub entries_applied: u64,
     /// The process's CPU time and memory.
@@ -217,6 +220,7 @@ pub async fn collect_status(node: &Node, kind: ViewKind) -> ApiResult<(Status, L
             .chain(backlog_notice)
             .chain(chain.and_then(|chain| describe_blocked_reconciler(node, chain)))
             .chain(describe_wrong_clock(node))
+            .chain(super::uplink::describe_ignored_budget(&replica.uplink))
             .collect(),
         warnings: Vec::from_iter(chain.and_then(|chain| describe_single_admin(node, chain))),
         applied_checkpoint_count: chain.map(|chain| chain.checkpoint_count()),
@@ -261,6 +265,7 @@ pub async fn collect_status(node: &Node, kind: ViewKind) -> ApiResult<(Status, L
             .as_ref()
             .map_or(0, |reader| reader.count_heads(node.public_key())),
         peers: replica.peers.into_iter().map(describe_peer).collect(),
+        uplink: super::uplink::Uplink::new(&replica.uplink, time_ms),
         bytes_sent: links.bytes_sent,
         bytes_received: links.bytes_received,
         entries_applied: view_status.entries_applied,

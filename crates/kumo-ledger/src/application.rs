@@ -298,6 +298,14 @@ impl Application for Ledger {
         }
     }
 
+    fn is_urgent_operation(&self, operation: &[u8]) -> bool {
+        crate::prepare::urgent::is_urgent_operation(operation)
+    }
+
+    fn needs_current_view(&self, urgent_rows: &dyn Rows) -> bool {
+        crate::prepare::urgent::has_protection(urgent_rows)
+    }
+
     fn list_urgent_rows(&self, rows: &dyn Rows) -> Result<Vec<kumo_view::UrgentRow>, ViewError> {
         crate::prepare::urgent::list_urgent_rows(rows)
     }

@@ -37,6 +37,7 @@ impl Node {
     /// Asks a hub for the results of the entries of `log` at `indexes`, and waits up to `timeout` until each
     /// [is decided](is_decided).
     pub async fn wait_until_decided(&self, log: LogId, mut indexes: Range<u64>, timeout: Duration) {
+        let _demand = self.demand_upload();
         let wait = async {
             let mut request_at = tokio::time::Instant::now();
             let mut probe = || {

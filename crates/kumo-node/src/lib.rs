@@ -41,6 +41,7 @@
 //! ```
 
 mod automatic_writes;
+mod budget;
 mod bundle;
 mod damaged_inodes;
 mod data_format;
@@ -75,6 +76,7 @@ mod waivers;
 #[cfg(feature = "fuzzing")]
 pub use {bundle::check_bundle_framing, invitation::check_invitation, recovery::decode_slices};
 
+pub use budget::{DemandGuard, ParseBudgetError, UplinkBudget};
 pub use bundle::{BundleError, encode_bundle};
 pub use decisions::is_decided;
 pub use directory::{DataDirectory, is_valid_token};
@@ -87,8 +89,8 @@ pub use inspection::LinkCounters;
 pub use invitation::{Invitation, InvitationError, MAX_INVITATION_LIFETIME};
 pub use kumo_replica::{
     BlockedWriter, ChainFault, ChangeOptions, ConfirmerState, FleetMember, Idempotency,
-    MemberProfile, MergeProgress, PeerStatus, RequestError, SiteMerge, SnapshotProgress, Status,
-    Transfer, TransferUnit, Waiver,
+    MemberProfile, MergeProgress, PeerStatus, RequestError, SiteMerge, SiteReport,
+    SnapshotProgress, Status, Transfer, TransferUnit, UplinkStatus, Waiver, get_day,
 };
 pub use kumo_transport::{MAX_SITE_BYTES, is_hub_site};
 pub use node::{Node, NodeOptions, SavedEntries, WriteOptions};

@@ -247,7 +247,12 @@ impl Node {
             None => None,
         };
         self.wait_for_clock_comparison().await;
-        self.save_despite_shortages(operations, options).await
+        let demand = self.demand_urgent_upload(&operations);
+        let saved = self.save_despite_shortages(operations, options).await?;
+        demand
+            .into_iter()
+            .for_each(crate::DemandGuard::outlast_upload);
+        Ok(saved)
     }
 
     /// Like [`Self::write_operations`], with one attempt.
@@ -632,6 +637,10 @@ impl Node {
 
     pub(crate) fn transport(&self) -> &Transport {
         &self.inner.runtime.transport
+    }
+
+    pub(crate) fn clone_shared(&self) -> Arc<Shared> {
+        Arc::clone(&self.inner.runtime.shared)
     }
 
     pub(crate) fn shared(&self) -> &Shared {

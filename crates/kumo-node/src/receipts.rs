@@ -40,7 +40,7 @@ impl Node {
         id: EntryId,
         timeout: Duration,
     ) -> Result<Receipt, NodeError> {
-        let own_key = self.public_key();
+        let (own_key, _demand) = (self.public_key(), self.demand_confirmation(id));
         let is_final = |reader: &ViewReader| {
             check_attachment(reader, id).is_err()
                 || (is_settled(reader, id)

@@ -10,7 +10,7 @@ use kumo_log::Hash;
 use kumo_transport::{Address, MAX_SITE_BYTES, ParsePeerError, PeerHint, parse_address};
 use serde::{Deserialize, Deserializer, Serialize};
 
-use crate::SetupError;
+use crate::{SetupError, UplinkBudget};
 
 /// The address for peers when none is set.
 pub const DEFAULT_LISTEN_ADDRESS: SocketAddr =
@@ -29,6 +29,7 @@ const TEMPLATE: &str = r#"# Settings of this node. A flag of `kumo serve` overri
 # peers_file = "peers.txt"        # More of them, one per line. Relative to this directory.
 # discovery = true                # Find nodes on the LAN with mDNS.
 # quic = true                     # Use QUIC on long links between devices and hubs.
+# uplink_budget_mb_per_day = 5    # For the whole site, in both directions together. It delays the view.
 # configured_peers_only = false   # Dial no learned address, for a node behind a proxy.
 # planned_hubs = 15               # Replaces the count of `kumo init --planned-hubs`. Set it on every hub.
 # durable_marker_directory = "/mnt/marker"  # On another medium. A reboot then keeps this hub `current`.
@@ -57,6 +58,11 @@ pub struct Settings {
     pub discovery: Option<bool>,
     /// Whether uplinks use QUIC where it works; `true` by default.
     pub quic: Option<bool>,
+    /// The budget of the site's uplink. The smallest one that a device of the site has set applies.
+    pub uplink_budget_mb_per_day: Option<UplinkBudget>,
+    /// How many times faster the budget accrues, so that a benchmark can measure a day in minutes. It is never stored.
+    #[serde(skip)]
+    pub budget_speedup: Option<std::num::NonZeroU16>,
     /// Whether to dial only `peers` and `peers_file`, and no learned address; `false` by default.
     pub configured_peers_only: Option<bool>,
     /// Replaces the planned hub count of the genesis record. Every hub needs the same value.
@@ -84,6 +90,9 @@ impl Settings {
             peers_file: self.peers_file.or(fallback.peers_file),
             discovery: self.discovery.or(fallback.discovery),
             quic: self.quic.or(fallback.quic),
+            budget_speedup: self.budget_speedup.or(fallback.budget_speedup),
+            uplink_budget_mb_per_day: (self.uplink_budget_mb_per_day)
+                .or(fallback.uplink_budget_mb_per_day),
             configured_peers_only: self
                 .configured_peers_only
                 .or(fallback.configured_peers_only),

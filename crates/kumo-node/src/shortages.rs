@@ -19,6 +19,8 @@ use crate::{Node, NodeError, SavedEntries, WriteOptions};
 const WAIT_TIMEOUT: Duration = Duration::from_secs(5);
 /// After a timeout, a write that needs as much, or more than was offered, is refused at once for this time.
 const FAILURE_LIFETIME: Duration = Duration::from_secs(10);
+/// If the members on the LAN have not ended a shortage by then, the write also waits for the entries of other sites.
+const LAN_TIMEOUT: Duration = Duration::from_millis(700);
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// A larger request is not copied for a second attempt.
 const MAX_OPERATION_COUNT: usize = 1000;
@@ -85,6 +87,7 @@ impl Node {
             return self.save_operations(operations, options).await;
         }
         let (deadline, mut registration) = (Instant::now() + WAIT_TIMEOUT, None);
+        let mut _demand = None;
         loop {
             let result = self.save_operations(operations.clone(), options).await;
             let is_refused = matches!(
@@ -107,6 +110,9 @@ impl Node {
                 // The repetitions reach the devices that link meanwhile.
                 drop(self.queue_request(Request::ShareSiteEntries));
                 sleep(POLL_INTERVAL).await;
+                if Instant::now() + WAIT_TIMEOUT >= deadline + LAN_TIMEOUT {
+                    _demand.get_or_insert_with(|| self.demand_current_view());
+                }
                 shortages = self.list_shortages(&operations).await;
             }
             let expiry = Instant::now() + FAILURE_LIFETIME;

@@ -12,6 +12,7 @@
 
 #![deny(clippy::disallowed_methods)]
 
+mod budget;
 mod bulletins;
 mod confirmation;
 mod context;
@@ -26,6 +27,7 @@ mod snapshots;
 #[cfg(test)]
 mod tests;
 
+pub use budget::{UplinkStatus, ViewDemandRequest};
 pub use bulletins::recipients::{KeyPrefix, RecipientsRequest, compute_key_prefix};
 pub use confirmation::operator_requests::{OperatorRequest, record_chain_choice};
 pub use context::late_copies::count_late_copies;
@@ -43,6 +45,7 @@ pub use interface::{
 };
 pub use kumo_clock::Time;
 pub use kumo_sync::{
+    budget::{Demand, SiteReport, get_day},
     replication::LogRange,
     rpc::{Hop, RpcMessage, SignedRequest, SignedResponse},
     snapshot::ReplayLimits,

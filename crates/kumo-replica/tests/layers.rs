@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, fs, path::Path};
 use syn::{UseTree, visit::Visit};
 
 /// From bottom to top. `interface` has the driver's inputs and outputs, which every layer produces or consumes.
-const LAYERS: [&str; 12] = [
+const LAYERS: [&str; 13] = [
     "test_support",
     "interface",
     "context",
@@ -17,6 +17,7 @@ const LAYERS: [&str; 12] = [
     "snapshots",
     "bulletins",
     "fleet",
+    "budget",
     "replica",
 ];
 

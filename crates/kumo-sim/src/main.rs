@@ -40,11 +40,14 @@ struct Arguments {
     /// Begins the faults once periods have passed, logs are retired, devices have pruned and hubs have compacted.
     #[arg(long)]
     aged: bool,
+    /// Give the devices uplink budgets.
+    #[arg(long)]
+    budgets: bool,
     /// Stalls downloads and recalls lots, so that devices depend on bulletins.
     #[arg(long, conflicts_with_all = ["custom_application", "periods"])]
     lagging: bool,
     /// Returns uneven camps with large backlogs to up to 15 hubs, with costs for computing and sending.
-    #[arg(long, conflicts_with_all = ["camps", "no_plan", "custom_application", "periods", "late_retries", "aged", "lagging"])]
+    #[arg(long, conflicts_with_all = ["camps", "no_plan", "custom_application", "periods", "late_retries", "aged", "lagging", "budgets"])]
     overload: bool,
     /// The number of threads [default: one per core].
     #[arg(long)]
@@ -94,6 +97,7 @@ fn main() -> ExitCode {
                 has_late_retries: arguments.late_retries,
                 is_aged: arguments.aged,
                 has_lagging_devices: arguments.lagging,
+                has_budgets: arguments.budgets,
                 defect: None,
             };
             let result = match arguments.overload {

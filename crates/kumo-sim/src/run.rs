@@ -5,6 +5,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
 use kumo_chain::UNPLANNED_CONFIRMER_COUNT;
+use kumo_replica::Demand;
 use rand::{
     RngExt, SeedableRng,
     seq::{IteratorRandom, SliceRandom},
@@ -26,6 +27,25 @@ const PROGRESS_TIMEOUT: Duration = Duration::from_secs(30);
 /// The probability that a step retries writes after a loss of data, and the most that it retries.
 const LATE_RETRY_PROBABILITY: f64 = 0.2;
 const LATE_RETRY_COUNT: usize = 4;
+
+/// The settings of devices in bytes per day, from one that allows no update to one that allows all.
+const BUDGETS: [Option<u64>; 5] = [
+    None,
+    Some(1_000),
+    Some(200_000),
+    Some(20_000_000),
+    Some(1 << 32),
+];
+/// The probability that a step changes what a device's clients wait for, and the choices.
+const DEMAND_PROBABILITY: f64 = 0.15;
+const DEMANDS: [Demand; 6] = [
+    Demand::None,
+    Demand::None,
+    Demand::None,
+    Demand::Upload,
+    Demand::Confirmation,
+    Demand::View,
+];
 
 /// From this seed on, every run starts with a forked device. Of the other runs, 1 in 16 has a fork.
 pub const FIRST_FORK_SEED: u64 = 1_000_000_000;
@@ -50,6 +70,8 @@ pub struct RunOptions {
     pub is_aged: bool,
     /// Downloads often stall while hubs recall lots, so that devices depend on bulletins. It needs the ledger.
     pub has_lagging_devices: bool,
+    /// Devices have budgets during the faults, and their clients wait at random. Afterwards all wait for the view.
+    pub has_budgets: bool,
     /// A deliberate bug.
     pub defect: Option<Defect>,
 }
@@ -239,10 +261,18 @@ fn simulate(
     if is_aimed_at_damage {
         injector.aim_at_damage();
     }
+    let devices = cluster.config.hub_count..cluster.nodes.len();
+    for node in devices.clone().filter(|_| options.has_budgets) {
+        cluster.set_uplink_budget(node, choose(option_random, &BUDGETS))?;
+    }
     let mut lagging_devices = LaggingDevices::default();
     for _ in 0..random.random_range(STEP_COUNTS) {
         if options.has_lagging_devices {
             lagging_devices.run_step(&mut cluster, option_random)?;
+        }
+        if options.has_budgets && option_random.random_bool(DEMAND_PROBABILITY) {
+            let node = option_random.random_range(devices.clone());
+            cluster.set_demand(node, choose(option_random, &DEMANDS))?;
         }
         upgrade.request_raise(&mut cluster)?;
         upgrade.request_retirement(&mut cluster)?;
@@ -274,6 +304,9 @@ fn simulate(
     if options.has_lagging_devices {
         cluster.resume_downloads();
         lagging_devices.check_writes(&cluster)?;
+    }
+    for node in (0..cluster.nodes.len()).filter(|_| options.has_budgets) {
+        cluster.set_demand(node, Demand::View)?;
     }
     // A stream of its own, so that the check leaves the draws of the later phases unchanged.
     check_progress_under_faults(&mut cluster, &mut ChaCha8Rng::seed_from_u64(seed))?;

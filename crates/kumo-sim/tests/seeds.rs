@@ -542,3 +542,15 @@ fn defects_of_bulletins_are_caught() {
         );
     }
 }
+
+#[test]
+fn budgets_keep_every_promise() {
+    for (seeds, has_camps) in [(0..12, false), (12..24, true)] {
+        let options = RunOptions {
+            has_camps,
+            has_budgets: true,
+            ..Default::default()
+        };
+        check_seeds_with_options(seeds, options, &["fast-forward of a running process"]);
+    }
+}

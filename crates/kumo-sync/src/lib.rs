@@ -2,6 +2,7 @@
 
 #![deny(clippy::disallowed_methods)]
 
+pub mod budget;
 pub mod bulk_inbox;
 pub mod bulletin;
 pub mod fetch;

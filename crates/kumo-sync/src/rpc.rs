@@ -41,6 +41,7 @@ impl Method {
     pub const CLOCK_STEP: Self = Self(53);
     pub const RECIPIENTS: Self = Self(65);
     pub const MEMBER_SITES: Self = Self(66);
+    pub const VIEW_DEMAND: Self = Self(81);
 }
 
 /// Who is to answer a request.

@@ -29,6 +29,8 @@ pub struct TransportConfig {
     pub address_file: Option<PathBuf>,
     /// An older copy of `address_file`, which is read if that has no other node's address.
     pub fallback_address_file: Option<PathBuf>,
+    /// The directory in which partly received messages from hubs outlast the process. Its loss or damage is harmless.
+    pub partial_message_directory: Option<PathBuf>,
     /// Whether to announce this node and find its peers on the LAN with mDNS. It has no effect if
     /// `listen` is a loopback address.
     pub lan_discovery: bool,
@@ -52,6 +54,7 @@ impl TransportConfig {
             peers: Vec::new(),
             address_file: None,
             fallback_address_file: None,
+            partial_message_directory: None,
             lan_discovery: false,
             configured_peers_only: false,
             accepts_connections: true,

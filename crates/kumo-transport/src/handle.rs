@@ -190,6 +190,7 @@ impl Transport {
     }
 
     /// While `is_metered` is set, this node's uplink carries no probes of its rate, and no data of another uplink.
+    /// While it is idle, it has a heartbeat only about once a minute.
     pub fn set_metered(&self, is_metered: bool) {
         self.submit(Input::SetMetered(is_metered));
     }
@@ -245,6 +246,11 @@ impl Transport {
     /// The bytes read from all sockets since the start, TLS included.
     pub fn bytes_received(&self) -> u64 {
         self.0.statistics.bytes.received.load(Ordering::Relaxed)
+    }
+
+    /// The bytes to and from other sites since the start, with the packets' headers. Those of TCP are estimated.
+    pub fn uplink_bytes(&self) -> u64 {
+        self.0.statistics.bytes.uplink.load(Ordering::Relaxed)
     }
 
     /// The handshakes completed since the start, probes included.

@@ -20,6 +20,7 @@ mod hub_meter;
 mod listener;
 mod multipath;
 mod outdated_handshakes;
+mod partial_files;
 mod quic;
 mod resolver;
 mod resume;

@@ -1,18 +1,18 @@
 //! Keeps the start of bulk messages whose connection ended, so that a later one can resume them.
 
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{collections::VecDeque, path::PathBuf, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use kumo_log::PublicKey;
 use kumo_sync::topology::MAX_UNKNOWN_INBOUND_LINKS;
 use parking_lot::Mutex;
 
-use crate::MAX_MESSAGE_BYTES;
+use crate::{MAX_MESSAGE_BYTES, partial_files::PartialFiles};
 
 /// The most partial messages that are kept.
-const MAX_PARTIAL_MESSAGES: usize = 4;
-/// How long a partial message is kept.
-const PARTIAL_MESSAGE_LIFETIME: Duration = Duration::from_secs(900);
+pub(crate) const MAX_PARTIAL_MESSAGES: usize = 4;
+/// How long a partial message is kept: for longer than a site is planned to be offline.
+const PARTIAL_MESSAGE_LIFETIME: Duration = Duration::from_secs(5 * 86_400);
 
 pub(crate) type SharedPartialMessages = Arc<Mutex<PartialMessages>>;
 
@@ -26,9 +26,26 @@ pub(crate) struct PartialMessage {
 /// Partial messages, newest first. They are keyed by content alone, so that a relay that fails
 /// over to another hub keeps its progress.
 #[derive(Debug, Default)]
-pub(crate) struct PartialMessages(VecDeque<(PartialMessage, Duration)>);
+pub(crate) struct PartialMessages(VecDeque<(PartialMessage, Duration)>, Option<PartialFiles>);
 
 impl PartialMessages {
+    /// Starts with the messages that an earlier process has stored in `directory`.
+    pub fn open(directory: Option<PathBuf>) -> Self {
+        let (files, messages) = directory.map(PartialFiles::open).unzip();
+        let mut partial_messages = Self(VecDeque::new(), files);
+        for message in messages.into_iter().flatten() {
+            partial_messages.insert(Duration::ZERO, message);
+        }
+        partial_messages
+    }
+
+    /// Keeps the first `bytes` of the message with `digest` for a later process.
+    pub fn store_prefix(&mut self, digest: [u8; 16], bytes: &[u8]) {
+        if let Some(files) = &mut self.1 {
+            files.store_prefix(digest, bytes);
+        }
+    }
+
     pub fn insert(&mut self, now: Duration, message: PartialMessage) {
         let is_longer = |kept: &PartialMessage| {
             kept.digest == message.digest && kept.bytes.len() > message.bytes.len()
@@ -36,7 +53,7 @@ impl PartialMessages {
         if self.0.iter().any(|(kept, _)| is_longer(kept)) {
             return;
         }
-        self.remove(&message.digest);
+        self.0.retain(|(kept, _)| kept.digest != message.digest);
         self.0.push_front((message, now + PARTIAL_MESSAGE_LIFETIME));
         self.0.truncate(MAX_PARTIAL_MESSAGES);
         let mut byte_count = 0;
@@ -48,6 +65,9 @@ impl PartialMessages {
 
     pub fn remove(&mut self, digest: &[u8; 16]) {
         self.0.retain(|(message, _)| message.digest != *digest);
+        if let Some(files) = &mut self.1 {
+            files.remove_file(*digest);
+        }
     }
 
     /// Drops the expired messages, and lists the others.

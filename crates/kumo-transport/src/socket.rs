@@ -6,7 +6,7 @@ use std::{
     pin::{Pin, pin},
     sync::{
         Arc, Once,
-        atomic::{AtomicU64, Ordering},
+        atomic::{AtomicBool, AtomicU64, Ordering},
     },
     task::{Context, Poll, ready},
     time::Duration,
@@ -34,11 +34,20 @@ const MIN_RETRANSMISSION_CAP: Duration = Duration::from_millis(1_500);
 /// The size of a read during a bulk transfer. TLS itself asks for only 4 KiB per system call.
 const READ_AHEAD_BYTES: usize = 64 << 10;
 
+/// The payload of a full TCP segment, and its IP and TCP headers.
+const SEGMENT_BYTES: (u64, u64) = (1_448, 52);
+/// The packets that open and close a connection.
+const CONNECTION_OVERHEAD_BYTES: u64 = 7 * SEGMENT_BYTES.1;
+/// A connection with a shorter round trip is on a local network.
+pub(crate) const MAX_LOCAL_ROUND_TRIP: Duration = Duration::from_millis(20);
+
 /// The bytes that passed through all sockets of a transport.
 #[derive(Debug, Default)]
 pub(crate) struct ByteCounters {
     pub sent: AtomicU64,
     pub received: AtomicU64,
+    /// The bytes to and from other sites, with the packets' headers.
+    pub uplink: AtomicU64,
 }
 
 /// A TCP connection that counts its bytes and records when the last one arrived.
@@ -50,6 +59,11 @@ pub(crate) struct Socket {
     read_ahead: BytesMut,
     /// Whether the last read filled the caller's buffer, so that more data is likely to wait.
     is_streaming: bool,
+    /// Whether it has become a link, and whether that is known to lead to another site.
+    is_link: AtomicBool,
+    is_uplink: AtomicBool,
+    /// Its bytes on the wire until that is known.
+    unassigned_bytes: AtomicU64,
     pub local_address: SocketAddr,
     pub remote_address: SocketAddr,
     pub opened_at: Instant,
@@ -68,6 +82,9 @@ impl Socket {
             counters,
             read_ahead: BytesMut::new(),
             is_streaming: false,
+            is_link: AtomicBool::new(false),
+            is_uplink: AtomicBool::new(false),
+            unassigned_bytes: AtomicU64::new(CONNECTION_OVERHEAD_BYTES),
             opened_at: now,
             last_read_at: now,
         })
@@ -87,6 +104,28 @@ impl Socket {
         tcp::query_round_trip(&self.stream)
     }
 
+    /// Says whether the connection's bytes are known to be those of an uplink. A new device learns late which peers are hubs.
+    pub fn set_uplink(&self, is_uplink: bool) {
+        self.is_link.store(true, Ordering::Relaxed);
+        if is_uplink && !self.is_uplink.swap(true, Ordering::Relaxed) {
+            let byte_count = self.unassigned_bytes.load(Ordering::Relaxed);
+            self.counters
+                .uplink
+                .fetch_add(byte_count, Ordering::Relaxed);
+        }
+    }
+
+    /// Estimates the headers of `byte_count` bytes: those of their segments, and one acknowledgment for every two.
+    fn count_wire_bytes(&self, byte_count: u64) {
+        let segment_count = byte_count.div_ceil(SEGMENT_BYTES.0);
+        let counter = match self.is_uplink.load(Ordering::Relaxed) {
+            true => &self.counters.uplink,
+            false => &self.unassigned_bytes,
+        };
+        let header_bytes = (segment_count + segment_count.div_ceil(2)) * SEGMENT_BYTES.1;
+        counter.fetch_add(byte_count + header_bytes, Ordering::Relaxed);
+    }
+
     fn poll_read_ahead(&mut self, context: &mut Context<'_>) -> Poll<io::Result<usize>> {
         self.read_ahead.reserve(READ_AHEAD_BYTES);
         let result = pin!(self.stream.read_buf(&mut self.read_ahead)).poll(context);
@@ -94,6 +133,15 @@ impl Socket {
             (self.read_ahead, self.is_streaming) = (BytesMut::new(), false);
         }
         result
+    }
+}
+
+impl Drop for Socket {
+    /// A dial that fails or loses a race never becomes a link.
+    fn drop(&mut self) {
+        if !self.is_link.load(Ordering::Relaxed) {
+            self.set_uplink(self.query_round_trip() >= Some(MAX_LOCAL_ROUND_TRIP));
+        }
     }
 }
 
@@ -218,6 +266,7 @@ impl AsyncRead for Socket {
         self.counters
             .received
             .fetch_add(byte_count, Ordering::Relaxed);
+        self.count_wire_bytes(byte_count);
         self.last_read_at = Instant::now();
         Poll::Ready(Ok(()))
     }
@@ -241,6 +290,7 @@ impl AsyncWrite for Socket {
         self.counters
             .sent
             .fetch_add(byte_count as u64, Ordering::Relaxed);
+        self.count_wire_bytes(byte_count as u64);
         Poll::Ready(Ok(byte_count))
     }
 

@@ -228,6 +228,16 @@ pub trait Application: Send + Sync + 'static {
         Ok(Vec::new())
     }
 
+    /// Whether `operation` may create an [urgent row](Self::list_urgent_rows). A site with a budget uploads it at once.
+    fn is_urgent_operation(&self, _operation: &[u8]) -> bool {
+        false
+    }
+
+    /// Whether the `urgent_rows` refuse writes that a current view could accept. A budget then does not delay the view.
+    fn needs_current_view(&self, _urgent_rows: &dyn Rows) -> bool {
+        false
+    }
+
     /// Returns why `writer` must not save the prepared `operation`, given the `urgent_rows` that its latest `rows` may
     /// lack. It is asked only after the view has accepted the write, so it can only refuse more.
     fn find_urgent_refusal(

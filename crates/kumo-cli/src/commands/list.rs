@@ -126,6 +126,7 @@ pub const FLEET: List = List::new(
         "connected",
         "last_contact",
         "unconfirmed_count",
+        "site_bytes_today",
     ],
 );
 pub const TASKS: List = List::new("/v1/tasks", &["task", "site", "owner", "title"]);

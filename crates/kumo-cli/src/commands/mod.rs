@@ -25,6 +25,7 @@ pub mod serve;
 mod status;
 mod stocktake;
 mod storage;
+mod sync;
 mod waybill;
 mod write;
 
@@ -50,6 +51,8 @@ pub enum Command {
     App(app::AppArguments),
     /// Show the node's state, and why confirmation is waiting.
     Status(Connected<status::StatusArguments>),
+    /// Bring the view up to date now, whatever the site's uplink budget.
+    Sync(Connected<sync::SyncArguments>),
     /// List each member's site, version, last contact and known unconfirmed entries. Run it on a hub.
     Fleet(Connected<ListArguments<list::FleetFilter>>),
     /// Print the link to the node's web console. It contains a token with the owner's rights.
@@ -215,6 +218,7 @@ impl Command {
                 &Client::from_arguments(&connection)?,
                 is_json,
             )),
+            Self::Sync(command) => command.call(is_json, sync::run_sync),
             Self::Write(command) => command.call(is_json, write::write_operations),
             Self::Receipt(command) => command.call(is_json, write::print_receipt),
             Self::Fleet(command) => command.print(&list::FLEET, is_json),

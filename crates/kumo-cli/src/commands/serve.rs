@@ -57,6 +57,13 @@ pub struct NetworkArguments {
     /// Use only TCP between devices and hubs.
     #[arg(long, env = "KUMO_NO_QUIC")]
     no_quic: bool,
+    /// Megabytes a day for the site's uplink, in both directions together. The budget delays the view, and never a
+    /// recall or a write that a client waits for. The smallest one among the site's devices applies [default: none].
+    #[arg(long, value_name = "N", allow_negative_numbers = true)]
+    uplink_budget_mb_per_day: Option<kumo_node::UplinkBudget>,
+    /// Run the budget's clock this many times faster. It is for `kumo bench follow`.
+    #[arg(long, hide = true)]
+    budget_speedup: Option<std::num::NonZeroU16>,
 }
 
 impl NetworkArguments {
@@ -70,6 +77,8 @@ impl NetworkArguments {
             peers_file: self.peers_file.map(std::path::absolute).transpose()?,
             discovery: self.no_discovery.then_some(false),
             quic: self.no_quic.then_some(false),
+            uplink_budget_mb_per_day: self.uplink_budget_mb_per_day,
+            budget_speedup: self.budget_speedup,
             ..Settings::default()
         })
     }

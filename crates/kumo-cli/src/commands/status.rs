@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow};
-use indicatif::{HumanBytes, HumanCount, HumanDuration};
+use indicatif::{DecimalBytes, HumanBytes, HumanCount, HumanDuration};
 use kumo_http::fleet::{SiteMerge, Transfer, TransferUnit};
 use kumo_http::hub::HubProgress;
 use kumo_http::status::{NodeState, Status};
@@ -143,7 +143,12 @@ async fn wait_until_caught_up(
             .max(hub_count.unwrap_or(0));
         previous_count = status.quorum.then_some(status.known_checkpoint_count);
         let applied_count = (status.applied_checkpoint_count).unwrap_or(status.checkpoint_count);
-        if status.state != NodeState::Ready || applied_count < target_count {
+        let is_saving_up =
+            status.uplink.view_age_seconds > Some(0) && applied_count >= status.checkpoint_count;
+        if status.state == NodeState::Ready && status.quorum && is_saving_up {
+            // The node has all that its budget allows, and the status says how old that is.
+            return Ok((json, None));
+        } else if status.state != NodeState::Ready || applied_count < target_count {
             route_deadline = None;
         } else if status.quorum && hub_count.is_none() {
             hub_count = fetch_hub_count(connection).await?;
@@ -218,12 +223,34 @@ pub fn describe_status(status: &Status, lengths: Lengths) -> String {
     ];
     let rows = rows
         .into_iter()
+        .chain(describe_uplink(&status.uplink).map(|text| ("Site's uplink", text)))
         .map(|(label, value)| format!("{label:<15}{value}"));
     let lines = rows.chain([String::new()]).chain(explain_state(status));
     lines
         .map(|line| format_cell(&line.into()))
         .collect::<Vec<_>>()
         .join("\n")
+}
+
+fn describe_uplink(uplink: &kumo_http::uplink::Uplink) -> Option<String> {
+    let mut text = format!("{} today", DecimalBytes(uplink.bytes_today));
+    if let [_, _, ..] = uplink.days[..] {
+        let byte_count =
+            (uplink.days.iter()).fold(0, |sum, day| day.byte_count.saturating_add(sum));
+        text += &format!(
+            ", {} since {}",
+            DecimalBytes(byte_count),
+            uplink.days[0].date
+        );
+    }
+    if let Some(budget) = uplink.budget_bytes_per_day {
+        let member = uplink.budget_member.as_deref().unwrap_or("this node");
+        text += &format!(
+            ", with a budget of {} a day set on {member}",
+            DecimalBytes(budget)
+        );
+    }
+    (!uplink.days.is_empty() || uplink.budget_bytes_per_day.is_some()).then_some(text)
 }
 
 fn describe_peers(status: &Status) -> String {

@@ -103,6 +103,9 @@ pub struct UpArgs {
     shape: ShapeArgs,
     #[command(flatten)]
     links: LinkArgs,
+    /// Gives each camp this budget for its uplink [default: none].
+    #[arg(long, value_name = "N", allow_negative_numbers = true)]
+    uplink_budget_mb_per_day: Option<kumo_node::UplinkBudget>,
 }
 
 /// The options of `kumo cluster host`.
@@ -161,12 +164,22 @@ impl ClusterCommand {
         use ControlRequest as Request;
         let (cluster, request) = match self {
             Self::Up(args) => {
-                let UpArgs { shape, links } = *args;
+                let UpArgs {
+                    shape,
+                    links,
+                    uplink_budget_mb_per_day,
+                } = *args;
                 links.enter_namespace()?;
-                let config = ClusterConfig {
+                let mut config = ClusterConfig {
                     links: links.build_profile(),
                     ..shape.build_config()?
                 };
+                if let Some(budget) = uplink_budget_mb_per_day {
+                    config.serve_arguments = (
+                        config.plan.confirmer_count..usize::MAX,
+                        vec![format!("--uplink-budget-mb-per-day={}", f64::from(budget))],
+                    );
+                }
                 return control::serve_cluster(config, None, is_json);
             }
             Self::Host(args) => {

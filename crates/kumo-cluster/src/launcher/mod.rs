@@ -68,6 +68,8 @@ pub struct ClusterConfig {
     pub executable: PathBuf,
     /// The number of further sites that have an uplink in the emulator, and no node.
     pub light_site_count: usize,
+    /// Further arguments of `kumo serve` for these nodes.
+    pub serve_arguments: (Range<usize>, Vec<String>),
 }
 
 impl ClusterConfig {
@@ -79,6 +81,7 @@ impl ClusterConfig {
             links: LinkProfile::default(),
             placement: Placement::Local,
             light_site_count: 0,
+            serve_arguments: Default::default(),
             executable: std::env::current_exe().context("cannot find the path of this program")?,
         })
     }
@@ -93,6 +96,7 @@ pub struct Cluster {
     /// The program of each node's next process.
     executables: Mutex<Vec<PathBuf>>,
     enrolled_device_count: AtomicUsize,
+    serve_arguments: Mutex<(Range<usize>, Vec<String>)>,
     processes: Processes,
     emulator: Emulator,
     subnet: Subnet,
@@ -109,6 +113,7 @@ impl Cluster {
             placement,
             executable,
             light_site_count,
+            serve_arguments,
         } = config;
         process::raise_file_limit().context("cannot raise the limit on open files")?;
         let directory = ClusterDirectory::open(directory.as_deref())?;
@@ -152,6 +157,7 @@ impl Cluster {
             .map(|index| light_sites::build_endpoint(&subnet, nodes.len(), index));
         let cluster = Cluster {
             emulator: Emulator::start(endpoints.chain(light_endpoints).collect(), links)?,
+            serve_arguments: Mutex::new(serve_arguments),
             processes: Processes::new(nodes.len())?,
             genesis: plan.derive_genesis(),
             enrolled_device_count: stored
@@ -295,6 +301,11 @@ impl Cluster {
         self.executables.lock()[node] = executable.to_owned();
     }
 
+    /// Replaces [`ClusterConfig::serve_arguments`] for later processes.
+    pub fn set_serve_arguments(&self, nodes: Range<usize>, arguments: Vec<String>) {
+        *self.serve_arguments.lock() = (nodes, arguments);
+    }
+
     /// Removes the boot marker of the stopped `node`, as a reboot of its machine would.
     pub fn remove_boot_marker(&self, node: usize) {
         self.nodes[node].remove_boot_marker(&self.genesis);
@@ -370,12 +381,16 @@ impl Cluster {
             false,
         )?;
         let offset_seconds = node.clock_offset.get_seconds();
-        let arguments: [OsString; 4] = [
+        let mut arguments: Vec<OsString> = vec![
             "serve".into(),
             "--data-dir".into(),
             node.data_directory.clone().into(),
             format!("--clock-offset-seconds={offset_seconds}").into(),
         ];
+        let (nodes, further_arguments) = self.serve_arguments.lock().clone();
+        if nodes.contains(&index) {
+            arguments.extend(further_arguments.into_iter().map(OsString::from));
+        }
         let executable = self.executables.lock()[index].clone();
         if self.plan.confirmer_count == 1
             && !self.plan.states_planned_count

@@ -73,6 +73,7 @@ import { saveFile, tokenStorage } from "./app.js";
  * @property {number | null} seconds_since_contact
  * @property {number | null} unconfirmed_count
  * @property {Merge | null} merge
+ * @property {{days: {date: string, byte_count: number}[], budget_bytes_per_day: number | null} | null} uplink
  * @typedef {object} Status
  * @property {string} public_key
  * @property {string} run_id

@@ -55,6 +55,20 @@ function describeContact({ name, roles, connected, last_contact_ms: time, second
   return addDetail(createWarning(`Lost ${describeAge(seconds)}`), describeTime(time));
 }
 
+/** @param {number} byteCount */
+function describeMegabytes(byteCount) {
+  return `${(byteCount / 1e6).toLocaleString(undefined, { maximumSignificantDigits: 3 })} MB`;
+}
+
+/** The site's name, and the bytes of its uplink on the last two days that it has reported. @param {FleetMember} member */
+function describeSite({ site, uplink }) {
+  if (!uplink) return site ?? "";
+  const days = uplink.days.filter((day) => day.byte_count > 0);
+  const parts = days.map((day) => `${describeMegabytes(day.byte_count)} on ${day.date}.`);
+  if (uplink.budget_bytes_per_day !== null) parts.push(`Budget: ${describeMegabytes(uplink.budget_bytes_per_day)} a day.`);
+  return addDetail(site ?? "", parts.join(" "));
+}
+
 /** Lost hubs sort first, then merges, lost devices, connected members and unknown ones. @param {FleetMember} member */
 function getSortRank({ connected, last_contact_ms: time, merge, roles }) {
   if (connected) return merge ? 1 : 3;
@@ -72,7 +86,7 @@ export async function renderFleet({ site, search, after, limit }, status) {
     key: member.name,
     cells: [
       addDetail(member.name, member.roles.join(", ")),
-      member.site ?? "",
+      describeSite(member),
       member.needs_upgrade ? addDetail("Needs an upgrade", member.version ?? "") : (member.version ?? ""),
       describeContact(member, status),
       member.unconfirmed_count?.toLocaleString() ?? "",

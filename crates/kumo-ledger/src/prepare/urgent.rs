@@ -13,7 +13,7 @@ use kumo_view::{Refusal, Rows, ViewError, Writer};
 use super::escrow::list_claimed_items;
 use crate::has_earlier_rules;
 use crate::names::fold_lot;
-use crate::operation::{Action, decode_operations};
+use crate::operation::{Action, Policy, decode_operations};
 use crate::query::{HoldItem, get_lot, scan_prefix};
 use crate::reason::{LOT_HELD, NOT_OWNER};
 use crate::rows::{
@@ -39,6 +39,26 @@ pub(crate) fn list_urgent_rows(rows: &dyn Rows) -> Result<Vec<kumo_view::UrgentR
         Ok(ControlFlow::Continue(()))
     })?;
     Ok(urgent_rows)
+}
+
+/// See [`Application::is_urgent_operation`](kumo_view::Application::is_urgent_operation).
+pub(crate) fn is_urgent_operation(bytes: &[u8]) -> bool {
+    (decode_operations(bytes).iter().flatten()).any(|operation| {
+        matches!(
+            operation.action,
+            Action::SetPolicy(Policy::HoldLot { .. } | Policy::SetItem { .. })
+        )
+    })
+}
+
+/// Whether `urgent_rows` has a protection, which refuses its item until the view has the shares.
+pub(crate) fn has_protection(urgent_rows: &dyn Rows) -> bool {
+    let mut has_row = false;
+    let result = scan_prefix(urgent_rows, &[Table::Protection as u8], &[], |_, _| {
+        has_row = true;
+        Ok(ControlFlow::Break(()))
+    });
+    has_row && result.is_ok()
 }
 
 /// Returns the key of the urgent row of `hold`.

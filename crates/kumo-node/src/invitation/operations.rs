@@ -56,7 +56,7 @@ impl Node {
     /// Waits until the view has the checkpoints that the route to a quorum reports. An older view could take the name
     /// of another admin's member for unused, and give that member the limits.
     pub(super) async fn wait_for_known_checkpoints(&self) -> Result<(), NodeError> {
-        let deadline = Instant::now() + QUORUM_TIMEOUT;
+        let (deadline, _demand) = (Instant::now() + QUORUM_TIMEOUT, self.demand_current_view());
         let status = loop {
             match self.get_status().await? {
                 status if status.has_quorum => break status,

@@ -228,11 +228,18 @@ impl Core {
     }
 
     fn advance_replica(&mut self) {
+        (self.replica).set_uplink_usage(
+            self.transport.uplink_bytes(),
+            self.shared.demands.get_highest(),
+        );
         self.shared
             .core_calls
             .track_call(|| self.replica.advance(self.shared.clock.read_time()));
         self.dispatch_outputs();
         let route = self.replica.get_hub_route();
+        if route.is_metered != self.shared.hub_route.borrow().is_metered {
+            self.transport.set_metered(route.is_metered);
+        }
         self.shared
             .hub_route
             .send_if_modified(|old_route| std::mem::replace(old_route, route) != route);

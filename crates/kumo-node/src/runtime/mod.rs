@@ -59,6 +59,7 @@ pub(crate) enum RunState {
 pub(crate) struct Shared {
     pub inbox: Inbox,
     pub clock: Clock,
+    pub demands: crate::budget::DemandCounts,
     pub hub_route: watch::Sender<kumo_replica::HubRoute>,
     pub local_index: local_index::LocalIndexProgress,
     /// See [`Node::get_reconciled_length`](crate::Node::get_reconciled_length).

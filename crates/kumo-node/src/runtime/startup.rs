@@ -119,6 +119,11 @@ pub(crate) fn start_runtime(
         env!("CARGO_PKG_VERSION"),
         runtime.shared.view.application().rules_version(),
     ));
+    let budget = settings
+        .uplink_budget_mb_per_day
+        .map(|budget| budget.bytes_per_day());
+    replica.set_uplink_budget(settings.site.clone(), budget);
+    replica.set_budget_speedup(settings.budget_speedup.map_or(1, u16::from).into());
     record_key_use(&data_path)?;
     record_data_origin(&data_path);
     start_threads(&runtime, replica, view_worker, duplicate_key, data_path)?;
@@ -150,6 +155,7 @@ fn build_transport_config(
         );
     }
     config.address_file = Some(data_path.join("addresses"));
+    config.partial_message_directory = Some(data_path.join("partial-messages"));
     config.fallback_address_file =
         Some(data_path.with_file_name(crate::first_view::JOIN_ADDRESS_FILE));
     config.configured_peers_only = settings.configured_peers_only.unwrap_or(false);
@@ -205,6 +211,7 @@ fn open_shared_state(
         sync_calls: Default::default(),
         disk_state: Default::default(),
         clock: Clock::open(data_path, clock_offset_ms),
+        demands: Default::default(),
         hub_route: watch::Sender::default(),
         local_index: Default::default(),
         reconciled_length: Default::default(),

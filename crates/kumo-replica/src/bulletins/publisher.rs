@@ -98,7 +98,6 @@ impl Publisher {
     }
 
     /// Gathers the decisions on `link` that no client waits for over `interval`, or over the default.
-    #[expect(dead_code, reason = "links with a budget use it")]
     pub fn set_unawaited_interval(&mut self, link: LinkId, interval: Option<Duration>) {
         if let Some(state) = self.links.get_mut(&link) {
             state.unawaited_interval = interval;

@@ -28,6 +28,8 @@ pub(crate) enum RecordKind {
     ForkEvidence = b'f',
     /// The wall-clock time at which the node last had a route to a confirmer.
     HubContact = b'h',
+    /// The bytes and the budget of the site's uplink.
+    SiteAccount = b'$',
     // The prefixes `t` and `u` belong to `kumo_sync::fleet::table`.
     /// The write that an idempotency key stands for, by the key's hash.
     Idempotency = b'i',

@@ -68,6 +68,10 @@ pub struct FleetMember {
     pub missing_count: u64,
     /// The merge on its uplink.
     pub merge: MergeProgress,
+    /// The last report of its site's uplink.
+    pub uplink: Option<kumo_sync::budget::SiteReport>,
+    /// The bytes of today in that report.
+    pub site_bytes_today: Option<u64>,
 }
 
 /// A merge in progress.
@@ -170,6 +174,8 @@ impl FleetMonitor {
             let contact_age_ms = record.get_age_ms(now_ms);
             FleetMember {
                 member: member.clone(),
+                uplink: None,
+                site_bytes_today: None,
                 profile: record.profile,
                 is_connected: record.is_connected,
                 contact_age_ms,

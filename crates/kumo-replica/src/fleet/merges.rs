@@ -48,6 +48,7 @@ impl FleetMonitor {
             self.send_progress(&mut context.peers, link, target_length, merge);
         }
         self.previous_checkpoint_count = context.storage.checkpoint_count();
+        self.previous_confirmed_length = target_length;
     }
 
     fn measure_download(
@@ -136,12 +137,18 @@ impl FleetMonitor {
             LinkKind::Mesh => is_behind,
             LinkKind::Upstream | LinkKind::Lateral => false,
         };
-        let is_due = !peer.estimate.is_thin()
-            || target_length >= state.sent_progress.confirmed_length + MIN_MERGE_ENTRIES;
-        let confirmed_length = match is_lagging && is_due && !peer.is_diverged() {
-            true => target_length,
-            false => state.sent_progress.confirmed_length,
-        };
+        // On an uplink, the fleet's steady writes are no merge.
+        let is_merging = state.sent_progress.confirmed_length == 0
+            || !peer.is_drained()
+            || target_length >= self.previous_confirmed_length + MIN_MERGE_ENTRIES;
+        let is_due = (!peer.estimate.is_remote() && !peer.estimate.is_thin())
+            || (is_merging
+                && target_length >= state.sent_progress.confirmed_length + MIN_MERGE_ENTRIES);
+        let confirmed_length =
+            match is_lagging && is_due && !peer.is_diverged() && !peer.is_view_limited() {
+                true => target_length,
+                false => state.sent_progress.confirmed_length,
+            };
         let report = ProgressReport {
             confirmed_length,
             merge,

@@ -83,6 +83,7 @@ pub(crate) struct FleetMonitor {
     own_merge: MergeProgress,
     /// The checkpoint count at the last update. A peer that has fewer lags.
     previous_checkpoint_count: u64,
+    previous_confirmed_length: u64,
     /// The checkpoint count up to which the table has the removals.
     removal_checkpoint_count: u64,
     updated_at: Option<Duration>,

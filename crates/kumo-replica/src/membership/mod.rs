@@ -475,6 +475,11 @@ impl MembershipChanges {
         }
     }
 
+    /// Whether a request is in progress, or its entry is unconfirmed. Both need a current view.
+    pub fn has_pending_change(&self, storage: &ChainStorage) -> bool {
+        !self.requests.is_empty() || self.own_changes.has_unconfirmed_entry(storage)
+    }
+
     pub fn handle_probe_reply(&mut self, context: &mut Context, reply: ProbeReply) {
         if !self.probes.return_reply(&mut context.peers, reply) {
             return;

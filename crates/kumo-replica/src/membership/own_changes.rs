@@ -57,6 +57,10 @@ impl OwnChanges {
         self.names.insert(entry, names.map(str::to_owned).collect());
     }
 
+    pub fn has_unconfirmed_entry(&self, storage: &ChainStorage) -> bool {
+        self.names.keys().any(|id| is_unconfirmed(storage, *id))
+    }
+
     /// Returns an unconfirmed entry that names a member of `changes`.
     pub fn find_unconfirmed_entry(
         &self,

@@ -74,6 +74,7 @@ impl Replica {
             _ if self.is_observer => call.send_failure(env),
             Method::PING => answer_ping(call.decode(env)?, context),
             Method::CLOCK_STEP => answer_clock_step(call.decode(env)?, env),
+            Method::VIEW_DEMAND => self.budgets.site.answer_demand(call.decode(env)?, env),
             Method::REQUEST_TAGS => self.key_reload.answer_request(call.decode(env)?, context),
             Method::APPLICATION_QUERY => self
                 .application_queries

@@ -14,6 +14,8 @@ pub struct HubRoute {
     pub leader: Option<PublicKey>,
     /// The present epoch, if the node is one of its confirmers.
     pub confirmer_epoch: Option<u64>,
+    /// Whether its uplink has a budget.
+    pub is_metered: bool,
 }
 
 impl Replica {
@@ -30,6 +32,7 @@ impl Replica {
         HubRoute {
             is_in_hub_contact: self.links.is_in_hub_contact(storage, peers),
             leader: peers.local_status().leader,
+            is_metered: self.budgets.site.is_metered(),
             confirmer_epoch: storage
                 .is_confirmer(&env.key())
                 .then(|| storage.chain().confirmers().epoch),

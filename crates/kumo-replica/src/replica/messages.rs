@@ -170,6 +170,7 @@ impl Replica {
         let body = TopicBody { bytes: body, limit };
         match topic {
             Topic::FLEET => self.fleet.handle_message(context, link, body.decode()?),
+            Topic::BUDGET => self.budgets.handle_message(context, link, body.decode()?),
             Topic::IMPORT_NOTICE => self.import_notices.handle_link_notice(link, body.decode()?),
             _ if !context.storage.has_chain() => {}
             Topic::RPC if is_member => self.route_rpc_message(link, body.decode()?),

@@ -14,6 +14,7 @@ use std::time::Duration;
 use kumo_chain::UNPLANNED_CONFIRMER_COUNT;
 use kumo_store::{BootMarker, Storage, StoreError, SyncResult};
 use kumo_sync::{
+    budget::Demand,
     replication::{Peers, Transmit},
     topology::{LinkId, LinkKind},
 };
@@ -21,6 +22,7 @@ use kumo_view::ViewHandle;
 
 use crate::{
     Input, MessageJob, OpenError, Output, ReplicaConfig, RequestId, SnapshotConfig, Status, Time,
+    budget::{Budgets, SiteBudget},
     bulletins::BulletinExchange,
     confirmation::{
         ConfirmationDriver, anchors::Anchoring, import_notices::ImportNotices,
@@ -70,6 +72,7 @@ pub struct Replica {
     anchoring: Anchoring,
     application_queries: ApplicationQueries,
     bulletins: BulletinExchange,
+    budgets: Budgets,
     confirmation: ConfirmationDriver,
     divergence: DivergenceMonitor,
     retired_logs: RetiredLogs,
@@ -129,6 +132,7 @@ impl Replica {
                 disk.has_lost_data,
                 config.planned_confirmer_count,
             ),
+            budgets: Budgets::default(),
             divergence: DivergenceMonitor::default(),
             retired_logs: RetiredLogs::default(),
             forks: Forks::read(&storage),
@@ -234,6 +238,27 @@ impl Replica {
     /// Sets the site and version that this node reports to the hubs.
     pub fn set_profile(&mut self, profile: MemberProfile) {
         self.fleet.set_profile(profile);
+    }
+
+    /// Opens the account of the uplink of `site`. `bytes_per_day` is this node's setting of its budget. Call it before the
+    /// first input.
+    pub fn set_uplink_budget(&mut self, site: Option<String>, bytes_per_day: Option<u64>) {
+        let Context { storage, env, .. } = &self.context;
+        self.budgets.site = SiteBudget::open(storage, env, site, bytes_per_day);
+    }
+
+    /// Has that budget accrue `factor` times faster, for a benchmark or a simulation that compresses a day.
+    pub fn set_budget_speedup(&mut self, factor: u32) {
+        self.budgets.site.speedup = Some(factor);
+    }
+
+    /// Sets the bytes that this process has exchanged with other sites, and what its clients wait for. Both take effect
+    /// at the next [`Self::advance`].
+    pub fn set_uplink_usage(&mut self, byte_count: u64, demand: Demand) {
+        (
+            self.budgets.site.uplink_bytes,
+            self.budgets.site.client_demand,
+        ) = (byte_count, demand);
     }
 
     /// Makes this process only replicate: it neither votes, signs nor appends entries, even with a confirmer's key.
@@ -379,6 +404,7 @@ impl Replica {
         let sources = StatusSources {
             context: &self.context,
             view: &self.view,
+            budgets: &self.budgets,
             confirmation: &self.confirmation,
             divergence: &self.divergence,
             retired_logs: &self.retired_logs,
@@ -404,6 +430,7 @@ impl Replica {
     /// Makes everything durable. No [`Output::Sync`] may be running.
     pub fn close(mut self) {
         self.links.end_hub_contact(&mut self.context);
+        self.budgets.site.save_account(&mut self.context);
         store_required_count(&mut self.context, None);
         if let Err(error) = self.context.storage.close() {
             tracing::error!("cannot sync at shutdown: {error}");
@@ -447,6 +474,7 @@ impl Replica {
         self.context.peers.remove(link);
         self.replicator.remove_link(link);
         self.bulletins.remove_link(link);
+        self.budgets.remove_link(link);
         self.divergence.remove_link(link);
         self.import_notices.remove_link(link);
         self.rpc.remove_link(&mut self.context, link);

@@ -263,7 +263,9 @@ impl Replica {
                     .list_removed_writers(start_ms, &context.storage, &context.env),
             ),
             Request::ListFleet => {
-                Reply::Fleet(self.fleet.list_fleet(context, self.links.outdated_keys()))
+                let mut members = self.fleet.list_fleet(context, self.links.outdated_keys());
+                self.budgets.add_reports(context, &mut members);
+                Reply::Fleet(members)
             }
             Request::TrustHubs(names) => {
                 self.quorum_reports

@@ -97,6 +97,8 @@ pub struct Status {
     pub expected_application: Option<String>,
     /// The wall-clock time at which this node last had a route to a confirmer.
     pub last_hub_contact_ms: Option<i64>,
+    /// The bytes and the budget of the site's uplink.
+    pub uplink: crate::UplinkStatus,
     /// The linked peers.
     pub peers: Vec<PeerStatus>,
     /// Named counts of events since the process started.
@@ -133,6 +135,7 @@ pub struct PeerStatus {
 pub(crate) struct StatusSources<'a> {
     pub context: &'a Context,
     pub view: &'a ViewHandle,
+    pub budgets: &'a crate::budget::Budgets,
     pub confirmation: &'a ConfirmationDriver,
     pub divergence: &'a DivergenceMonitor,
     pub retired_logs: &'a RetiredLogs,
@@ -211,6 +214,7 @@ impl StatusSources<'_> {
             .then(|| self.explain_wait(storage))
             .or_else(|| status.needed_waivers.first().map(describe_needed_waiver))
             .or_else(|| explain_blocked_entries(&status.blocked_writers))
+            .or_else(|| status.uplink.describe_delay())
             .or_else(|| {
                 self.lag
                     .describe_wait(self.context.env.now(), missing_count)
@@ -299,6 +303,7 @@ impl StatusSources<'_> {
                         .limit_hub_contact_ms(stored_ms, &self.context.env)
                 },
             ),
+            uplink: self.budgets.get_status(self.context),
             peers: peers.collect(),
             counters: vec![
                 ("acknowledgments_sent", counters.acknowledgment_count),

@@ -26,6 +26,7 @@ pub(crate) enum Step {
     SendMemberUpdates,
     ExchangeQuorumReports,
     ProbeDisk,
+    ApplyBudget,
     SelectCheckpointSources,
     ReattachEntries,
     ExchangeEntries,
@@ -79,7 +80,8 @@ pub(crate) const STEP_ORDER: &[Step] = &[
     Step::SendMemberUpdates,
     Step::ExchangeQuorumReports,
     Step::ProbeDisk,
-    // 5. Replicate.
+    // 5. Replicate. A budget is announced before the subscription that it limits.
+    Step::ApplyBudget,
     Step::SelectCheckpointSources,
     Step::ReattachEntries,
     Step::ExchangeEntries,

@@ -2,12 +2,13 @@
 
 use crate::replication::history_repair::RequiredHistory;
 use kumo_confirm::Confirmer;
+use kumo_sync::budget::Demand;
 
 use super::Replica;
 use crate::{
-    confirmation::protocol_raise::request_protocol_raise, fleet::links::request_genesis,
-    local_log::startup::advance_readiness, replica::step_order::Step,
-    replication::missing_logs::EntrySources,
+    budget::has_blocking_rows, confirmation::protocol_raise::request_protocol_raise,
+    fleet::links::request_genesis, local_log::startup::advance_readiness,
+    replica::step_order::Step, replication::missing_logs::EntrySources,
 };
 
 impl Replica {
@@ -189,6 +190,27 @@ impl Replica {
                 &mut context.env,
                 context.storage.checkpoint_count(),
             ),
+            Step::ApplyBudget => {
+                let own_demand = if self.membership.has_pending_change(&context.storage) {
+                    Demand::View
+                } else if !self.readiness.is_readable()
+                    || self.readiness.pending_loss.is_some()
+                    || (self.budgets.site.is_metered() && has_blocking_rows(&self.view))
+                {
+                    Demand::Confirmation
+                } else {
+                    Demand::None
+                };
+                self.budgets.advance(
+                    context,
+                    self.replicator.subscriptions(),
+                    own_demand,
+                    |context, link, count| self.snapshots.estimate_step(context, link, count),
+                );
+                for (link, interval) in self.budgets.hub.decision_intervals.iter() {
+                    (self.bulletins.publisher).set_unawaited_interval(*link, *interval);
+                }
+            }
             Step::ReattachEntries => self.replicator.reattach_entries(context),
             Step::ExchangeEntries => self.replicator.exchange_entries(context, &self.writer),
             Step::UploadAsRemovedMember => {

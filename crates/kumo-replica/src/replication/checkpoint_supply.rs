@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 use bytes::Bytes;
-use kumo_chain::ChainState;
+use kumo_chain::{ChainState, LogUpdate};
 use kumo_log::pack;
 use kumo_store::{HistoryRecord, StoreError};
 use kumo_sync::{
@@ -11,6 +11,7 @@ use kumo_sync::{
         CheckpointItem, EntryExchange, Message, Peer, Peers, Subscriber, Subscriptions,
         checkpoint_limits::MessageCost,
         coded_fanout::{CodedFanout, FanoutResult, NextMessage},
+        follow_pacer::{ChainGrowth, FollowPacer},
         stored_logs::StoredLogs,
         uncertified_chain::UncertifiedEnd,
     },
@@ -41,8 +42,6 @@ const MIN_OMITTED_ENTRIES: u64 = 64;
 /// are therefore gathered for this long per member, unless the subscriber waits for one of them.
 const PACING_PER_MEMBER: Duration = Duration::from_millis(2);
 const MAX_PACING: Duration = Duration::from_millis(500);
-/// The same on a thin link, per signature of a certificate. Certificates then take about 1 kbit/s.
-const THIN_PACING_PER_SIGNATURE: Duration = Duration::from_millis(625);
 /// The number of gathered entries that is sent at once.
 const MAX_PACED_ENTRIES: u64 = 256;
 /// The delay before history that could not be read is tried again.
@@ -82,6 +81,13 @@ pub(crate) struct CheckpointSupply {
     other_backlog_ends: BTreeMap<LinkId, Duration>,
     /// The checkpoint index from which the next subscription on each of these links is served.
     resume_indexes: BTreeMap<LinkId, u64>,
+    pacer: FollowPacer,
+    /// The checkpoint count and the confirmed length that `pacer` was last told of.
+    paced_size: (u64, u64),
+    /// For each uplink whose message is being prepared, the checkpoint count that was due when that began.
+    paced_indexes: BTreeMap<LinkId, u64>,
+    /// The checkpoint count after the last change of the membership or reconcile of a merge, which are never paced.
+    urgent_count: u64,
 }
 
 /// The recently confirmed entries beyond [`MAX_PACK_ENTRY_RATE`]. Unlike a subscriber's lag, it does not fall when
@@ -172,6 +178,8 @@ impl CheckpointSupply {
         self.pack_periods.remove(&link);
         self.other_backlog_ends.remove(&link);
         self.resume_indexes.remove(&link);
+        self.pacer.remove_link(link);
+        self.paced_indexes.remove(&link);
     }
 
     pub fn prefer_packs(&mut self, now: Duration, link: LinkId) {
@@ -202,6 +210,7 @@ impl CheckpointSupply {
         exchange: &mut EntryExchange,
     ) {
         subscriptions.update_skips(&context.peers, |link| self.paused_links.get(link).copied());
+        self.record_growth(context);
         self.select_coded_checkpoints(role, context, subscriptions);
         self.advance_coded_fanout(&mut context.peers, &mut context.env);
         // Most subscribers need the same message, which is read and encoded once.
@@ -231,6 +240,11 @@ impl CheckpointSupply {
                         .clone()
                 }
             };
+            let end_index =
+                (message.as_ref()).map(|message| subscriber.next_index + message.checkpoint_count);
+            if end_index >= Some(self.paced_indexes.remove(&link).unwrap_or(u64::MAX)) {
+                self.pacer.record_message(context.env.now(), link);
+            }
             send_checkpoints(
                 context,
                 subscriptions,
@@ -238,6 +252,37 @@ impl CheckpointSupply {
                 (link, subscriber),
                 message,
             );
+        }
+    }
+
+    /// Tells the pacer of the checkpoints since the last call.
+    fn record_growth(&mut self, context: &Context) {
+        let (chain, history) = (context.storage.chain(), context.storage.history());
+        let size = (chain.checkpoint_count(), chain.confirmed_length());
+        let (previous_count, previous_length) = std::mem::replace(&mut self.paced_size, size);
+        if previous_count == 0 || !context.storage.is_confirmer(&context.env.key()) {
+            return;
+        }
+        let indexes = previous_count.min(size.0)..size.0;
+        let growth = ChainGrowth {
+            entry_count: size.1.saturating_sub(previous_length),
+            byte_count: history.estimate_byte_count(indexes.clone()),
+            backlog_count: context.peers.get_fleet_backlog(),
+        };
+        let now = context.env.now();
+        (self.pacer).record_growth(now, growth, chain.confirmers().majority());
+        let is_hub_log = |update: &LogUpdate| {
+            let state = chain.logs().get(&update.log);
+            state.is_some_and(|state| context.storage.is_confirmer(&state.header.writer))
+        };
+        let is_urgent = |index| {
+            history.read_header(index).is_ok_and(|(header, _)| {
+                header.has_effects()
+                    || (self.pacer.is_reconciling(now) && header.logs.iter().any(is_hub_log))
+            })
+        };
+        if !self.pacer.is_merging(now) && indexes.into_iter().any(is_urgent) {
+            self.urgent_count = size.0;
         }
     }
 
@@ -270,18 +315,34 @@ impl CheckpointSupply {
         let may_omit =
             subscriber.allows_partial_packs && context.storage.is_confirmer(&context.env.key());
         let is_uploader = may_omit && awaited_count >= MIN_UPLOADER_ENTRIES;
-        let is_merged = may_omit && self.merged_streams.is_preferred(link, peer, is_early);
-        let pacing = match awaited_count {
-            0 => compute_pacing(peer, chain, subscriber, is_merged),
+        let is_uplink = may_omit && peer.kind == LinkKind::Downstream && peer.estimate.is_remote();
+        let has_budget = may_omit && peer.view_limit.is_some();
+        let is_following = self.merged_streams.update_following(
+            link,
+            has_budget
+                || (is_uplink && !peer.estimate.is_thin() && self.pacer.is_following(now, link)),
+            !has_budget && self.pacer.is_merging(now),
+        );
+        let is_merged =
+            is_following || (may_omit && self.merged_streams.is_preferred(link, peer, is_early));
+        let pacing = compute_pacing(peer, chain, subscriber);
+        let is_paced = is_uplink && subscriber.sent_length > 0 && first_index >= self.urgent_count;
+        let send_time = match (awaited_count, is_paced) {
+            (0, true) => self.pacer.get_send_time(now, link),
             _ => Duration::ZERO,
         };
-        if !context
-            .env
-            .is_due(subscriber.sent_at.saturating_add(pacing))
+        if awaited_count == 0
+            && !peer.is_view_demanded
+            && !peer.is_view_limited()
+            && !(context.env).is_due(subscriber.sent_at.saturating_add(pacing).max(send_time))
         {
             return Delivery::Later;
         }
+        if is_uplink {
+            self.paced_indexes.insert(link, chain.checkpoint_count());
+        }
         let accepts_coded = self.accepts_coded_checkpoints(now, link, peer)
+            && !peer.is_view_limited()
             && (!is_uploader || self.has_other_backlog(context, link, first_index, awaited_count));
         let end_index =
             match accepts_coded.then(|| self.fanout.take_message(now, link, first_index)) {
@@ -296,6 +357,7 @@ impl CheckpointSupply {
                     });
                 }
             };
+        let end_index = end_index.min(peer.view_limit.unwrap_or(u64::MAX));
         // The subscriber computes merged checkpoints from its chain, which must have all earlier ones.
         let follows_chain = || {
             self.paused_links.get(&link) == Some(&Some(first_index))
@@ -310,10 +372,16 @@ impl CheckpointSupply {
                 && count_entries(&context.storage, first_index..end_index)
                     >= MIN_MERGED_REPLAY_ENTRIES
         };
+        // Most bytes of small checkpoints are hashes, which a merged message omits.
+        let max_bytes = compute_message_bytes(peer) * if is_following { 16 } else { 4 };
         if (is_merged || is_replay())
             && follows_chain()
-            && let Some(items) =
-                read_certified_items(&context.storage, exchange, first_index..end_index, peer)
+            && let Some(items) = read_certified_items(
+                &context.storage,
+                exchange,
+                first_index..end_index,
+                max_bytes,
+            )
         {
             self.merged_streams
                 .start_job(&mut context.env, exchange, link, items);
@@ -355,6 +423,7 @@ impl CheckpointSupply {
         peers.iter().filter(|(link, peer)| {
             peer.kind != LinkKind::Mesh
                 && peer.estimate.is_slow()
+                && !peer.is_view_limited()
                 && !self.paused_links.contains_key(link)
         })
     }
@@ -542,17 +611,14 @@ fn read_certified_items(
     storage: &ChainStorage,
     exchange: &EntryExchange,
     indexes: Range<u64>,
-    peer: &Peer,
+    max_bytes: usize,
 ) -> Option<Vec<CheckpointItem>> {
     let certified_index = (indexes.clone().take(MAX_UNCERTIFIED_MERGED_COUNT))
         .find(|index| has_certificate(storage, *index))?;
     let read_items = |indexes, max_bytes| {
         read_checkpoint_items(storage, exchange, indexes, None, max_bytes).ok()
     };
-    let mut items = read_items(
-        indexes.clone(),
-        (4 * compute_message_bytes(peer)).min(MESSAGE_BYTES / 2),
-    )?;
+    let mut items = read_items(indexes.clone(), max_bytes.min(MESSAGE_BYTES / 2))?;
     if items.last()?.checkpoint.index < certified_index {
         items = read_items(indexes.start..certified_index + 1, 4 * MESSAGE_BYTES)?;
     }
@@ -601,12 +667,7 @@ pub(crate) fn read_checkpoint_items(
 
 /// The time between two messages to a subscriber that waits for none of their entries. Behind
 /// queued data it is unlimited, so that a slow link carries few certificates.
-fn compute_pacing(
-    peer: &Peer,
-    chain: &ChainState,
-    subscriber: &Subscriber,
-    is_merged: bool,
-) -> Duration {
+fn compute_pacing(peer: &Peer, chain: &ChainState, subscriber: &Subscriber) -> Duration {
     let entry_count = chain
         .confirmed_length()
         .saturating_sub(subscriber.sent_length);
@@ -615,9 +676,6 @@ fn compute_pacing(
     match is_paced && peer.kind != LinkKind::Mesh {
         false => Duration::ZERO,
         true if !peer.is_drained() => Duration::MAX,
-        true if is_merged && peer.estimate.is_thin() => {
-            THIN_PACING_PER_SIGNATURE * chain.confirmers().majority() as u32
-        }
         true => (PACING_PER_MEMBER * chain.membership().member_count() as u32).min(MAX_PACING),
     }
 }

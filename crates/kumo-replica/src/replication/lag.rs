@@ -58,6 +58,7 @@ impl CheckpointLag {
         let recipients = context.peers.iter().filter(|(link, peer)| {
             (is_lagging || !peer.has_bulk_capacity() || is_withheld(*link))
                 && peer.kind == LinkKind::Downstream
+                && !peer.is_view_limited()
                 && context.peers.route() != Some(*link)
                 && peer.access == Access::Member
         });

@@ -1,4 +1,5 @@
-//! A confirmer's streams of merged checkpoints, one for each link that is thin, or slow and far behind.
+//! A confirmer's streams of merged checkpoints, one for each uplink that follows steady writes, is thin, or is slow
+//! and far behind.
 //!
 //! A message of packs ends the stream at both ends.
 
@@ -13,13 +14,15 @@ use kumo_sync::{
 use super::{checkpoint_supply::EncodedCheckpoints, message_jobs::ReplicationJobOutput};
 use crate::context::environment::Environment;
 
-/// Each stream keeps a model of several megabytes. Further thin links get packs.
+/// Each stream keeps a model of up to 12 MiB. Further links get packs.
 const MAX_STREAMS: usize = 32;
 
 #[derive(Default)]
 pub(crate) struct MergedStreams {
     streams: BTreeMap<LinkId, Stream>,
     job_count: u64,
+    /// The links whose stream exists only because they follow steady writes.
+    following_links: BTreeSet<LinkId>,
 }
 
 #[derive(Default)]
@@ -52,6 +55,20 @@ impl MergedStreams {
             }
     }
 
+    /// Whether `link` gets merged checkpoints to save bytes, although it is fast enough for packs. A merge ends that,
+    /// because it would run one encoder for each link.
+    pub fn update_following(&mut self, link: LinkId, is_following: bool, is_merging: bool) -> bool {
+        if is_merging && self.following_links.contains(&link) {
+            self.remove_link(link);
+        } else if is_following
+            && !self.streams.contains_key(&link)
+            && self.streams.len() < MAX_STREAMS
+        {
+            self.following_links.insert(link);
+        }
+        self.following_links.contains(&link)
+    }
+
     pub fn is_encoding(&self, link: LinkId) -> bool {
         self.streams
             .get(&link)
@@ -61,6 +78,7 @@ impl MergedStreams {
     /// The next message on `link` starts a new stream.
     pub fn remove_link(&mut self, link: LinkId) {
         self.streams.remove(&link);
+        self.following_links.remove(&link);
     }
 
     /// Starts encoding `items`, the last of which has a certificate.

@@ -558,6 +558,13 @@ impl SnapshotManager {
         paused
     }
 
+    /// The checkpoint count and the bytes on `link` of the newest step past `peer_count`.
+    pub fn estimate_step(&self, _: &Context, _: LinkId, peer_count: u64) -> Option<(u64, u64)> {
+        let snapshot =
+            (self.catalog.get_intact()).filter(|snapshot| get_count(snapshot) > peer_count)?;
+        Some((get_count(snapshot), snapshot.byte_count / 2))
+    }
+
     /// Returns whether the view is known to lack outcomes.
     pub fn repair_outcomes(&mut self, context: &mut Context) -> bool {
         self.outcome_repair

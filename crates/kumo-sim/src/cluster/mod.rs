@@ -1,6 +1,7 @@
 //! Nodes, a network and a clock in one thread.
 
 mod bandwidth;
+mod budgets;
 mod bulk_jobs;
 mod clients;
 mod convergence;

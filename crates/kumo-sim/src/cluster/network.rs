@@ -239,6 +239,7 @@ impl Cluster {
             return;
         };
         self.statistics.record_message(self.now, &bytes);
+        self.record_uplink_bytes(nodes, bytes.len());
         let end = usize::from(nodes[0] == sender);
         tracing::trace!(
             "{link:?} to {}: {:.600}",

@@ -74,6 +74,7 @@ pub(crate) struct Node {
     pub is_disk_failing: bool,
     /// Whether another process has run with this one's randomness.
     pub is_forked: bool,
+    pub uplink: super::budgets::Uplink,
     pub shown: ShownState,
     pub branches: StoredBranches,
 }
@@ -150,6 +151,7 @@ impl Node {
             disks_at_start: None,
             is_disk_failing: false,
             is_forked: false,
+            uplink: Default::default(),
             shown: ShownState::default(),
             branches: StoredBranches::default(),
         }
@@ -190,7 +192,7 @@ impl Node {
 
     /// Opens the storage, the view and the replica, as the node's runtime does.
     pub fn open_process(
-        &self,
+        &mut self,
         config: &ClusterConfig,
         database: DatabaseId,
         (id, seed): (u64, [u8; 32]),
@@ -223,6 +225,11 @@ impl Node {
         let time = self.get_time(now);
         let mut replica = Replica::open(replica_config, storage, marker, view.clone(), time)?;
         replica.set_snapshot_config(config.snapshots);
+        if self.uplink.site.is_some() {
+            self.uplink.byte_counts.1 = self.uplink.byte_counts.0;
+            replica.set_uplink_budget(self.uplink.site.clone(), self.uplink.bytes_per_day);
+            replica.set_uplink_usage(0, self.uplink.demand);
+        }
         if config.allows_growth_past_plan {
             replica.allow_growth_past_plan();
         }

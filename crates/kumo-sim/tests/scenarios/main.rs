@@ -3,6 +3,7 @@
 //! The cluster checks every promise after each step, so a test asserts only what is specific to it.
 
 mod admission;
+mod budgets;
 mod bulletins;
 mod bundle_views;
 mod camps;

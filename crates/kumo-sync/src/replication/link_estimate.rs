@@ -73,6 +73,11 @@ impl LinkEstimate {
             .is_some_and(|round_trip| round_trip < MAX_LOCAL_ROUND_TRIP)
     }
 
+    /// Whether the round trip is known, and is not that of a local network.
+    pub fn is_remote(&self) -> bool {
+        self.round_trip >= Some(MAX_LOCAL_ROUND_TRIP)
+    }
+
     /// Whether the round trip may be that of a geostationary satellite.
     pub fn is_long(&self) -> bool {
         self.round_trip >= Some(MIN_LONG_ROUND_TRIP)

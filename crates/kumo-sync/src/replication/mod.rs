@@ -15,6 +15,7 @@ mod compact_checkpoints;
 pub mod decoder_load;
 pub mod early_checkpoints;
 mod entries;
+pub mod follow_pacer;
 pub mod header_transfers;
 mod link_estimate;
 pub mod log_lookup;

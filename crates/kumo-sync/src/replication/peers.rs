@@ -74,6 +74,10 @@ pub struct Peer {
     pub received_bulk_count: u64,
     /// The end of the last [`SharingRequest`](super::SharingRequest) on the link.
     pub(super) sharing_until: Duration,
+    /// If its site has a budget, the checkpoint count up to which it gets checkpoints and steps, in as few bytes as possible.
+    pub view_limit: Option<u64>,
+    /// Whether a client behind it waits for the entries of other sites.
+    pub is_view_demanded: bool,
     /// Its reported distance to a majority, and since when that is unchanged.
     stable_distance: (Option<u8>, Duration),
     /// The checkpoint count that the peer believes this node to have reached.
@@ -134,6 +138,11 @@ impl Peer {
     /// The number of checkpoints that the peer has, or is fetching.
     pub fn get_known_checkpoint_count(&self) -> u64 {
         self.checkpoint_count().max(self.upstream_count)
+    }
+
+    /// Whether a budget keeps new checkpoints and entries from it.
+    pub fn is_view_limited(&self) -> bool {
+        self.view_limit.is_some_and(|limit| limit < u64::MAX)
     }
 
     /// Whether more bulk data may be queued for the peer.
@@ -211,6 +220,8 @@ pub struct Transmit {
 #[derive(Debug, Default)]
 pub struct Peers {
     is_download_paused: bool,
+    is_view_delayed: bool,
+    upload_gathering: Duration,
     fleet_backlog: u64,
     peers: BTreeMap<LinkId, Peer>,
     local: Status,
@@ -242,6 +253,28 @@ impl Peers {
         self.fleet_backlog = entry_count;
     }
 
+    /// Says whether a budget delays this node's view, and for how long its uplink gathers new entries.
+    pub fn set_view_delayed(&mut self, is_delayed: bool, upload_gathering: Duration) {
+        (self.is_view_delayed, self.upload_gathering) = (is_delayed, upload_gathering);
+    }
+
+    /// See [`set_view_delayed`](Self::set_view_delayed).
+    pub fn is_view_delayed(&self) -> bool {
+        self.is_view_delayed
+    }
+
+    /// The shortest time between two pushes of new entries to a hub.
+    pub fn get_upload_gathering(&self) -> Duration {
+        self.upload_gathering
+    }
+
+    /// Sets [`Peer::view_limit`] and [`Peer::is_view_demanded`].
+    pub fn set_view_limit(&mut self, link: LinkId, limit: Option<u64>, is_demanded: bool) {
+        if let Some(peer) = self.get_mut(link) {
+            (peer.view_limit, peer.is_view_demanded) = (limit, is_demanded);
+        }
+    }
+
     /// Adds a link, or changes its kind.
     pub fn insert(
         &mut self,
@@ -264,6 +297,8 @@ impl Peers {
             has_partial_bulk_message: false,
             received_bulk_count: 0,
             sharing_until: Duration::ZERO,
+            view_limit: None,
+            is_view_demanded: false,
             stable_distance: (None, now),
             reported_count: 0,
             is_subscribed: false,
@@ -325,7 +360,7 @@ impl Peers {
     }
 
     /// Whether the peer of `link` is to receive unconfirmed entries. They always flow towards and
-    /// between confirmers, and elsewhere only while they cannot be confirmed, or a write waits for them.
+    /// between confirmers, and elsewhere only while they cannot be confirmed, a write waits for them, or a budget delays the view.
     pub fn shares_entries_with(&self, link: LinkId) -> bool {
         self.get(link).is_some_and(|peer| {
             let has_no_quorum = self.local.quorum_distance.is_none()
@@ -335,8 +370,9 @@ impl Peers {
             peer.access == Access::Member
                 && (peer.kind == LinkKind::Mesh
                     || self.is_upward(link)
-                    || has_no_quorum
-                    || self.advanced_at < peer.sharing_until)
+                    || (has_no_quorum && !peer.is_view_limited())
+                    || self.advanced_at < peer.sharing_until
+                    || (self.is_view_delayed && peer.kind == LinkKind::Downstream))
         })
     }
 
@@ -561,7 +597,7 @@ impl Peers {
             } else {
                 is_ahead
             };
-            let is_due = is_useful && !peer.is_subscribed;
+            let is_due = is_useful && !peer.is_subscribed && !peer.is_view_limited();
             if is_urgent || (is_due && now >= peer.next_status_at) {
                 peer.sent_status = Some(status);
                 peer.reported_count = status.checkpoint_count;

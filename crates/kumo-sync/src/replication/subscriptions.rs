@@ -172,8 +172,8 @@ impl Subscriptions {
         let select = |(&link, subscriber): (&LinkId, &Subscriber)| {
             let peer = peers.get(link)?;
             let next_index = subscriber.next_index.max(peer.checkpoint_count());
-            let is_available =
-                (local.first_checkpoint_index..local.checkpoint_count).contains(&next_index);
+            let end_index = (local.checkpoint_count).min(peer.view_limit.unwrap_or(u64::MAX));
+            let is_available = (local.first_checkpoint_index..end_index).contains(&next_index);
             (is_available && peer.access == Access::Member && peer.has_bulk_capacity()).then_some((
                 link,
                 Subscriber {
@@ -280,6 +280,8 @@ impl Subscriptions {
         let ahead = peers.iter().filter(|(link, peer)| {
             Some(*link) != standing
                 && peer.checkpoint_count() > local.checkpoint_count
+                // Under a budget, only the upstream hub grants checkpoints.
+                && (!peers.is_view_delayed() || peer.estimate.is_local() || standing.is_none())
                 && can_supply(peer)
         });
         let ahead = SourceSelector::new(peers, ahead.map(|(link, _)| link));

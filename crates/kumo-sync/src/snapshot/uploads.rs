@@ -351,6 +351,16 @@ impl Uploads {
                 .filter(|lease| lease.manifest.checkpoint_count > peer_count);
             let available_count =
                 (inventory.available).map_or(0, |snapshot| snapshot.manifest.checkpoint_count);
+            if peer.view_limit == Some(available_count) {
+                upload.min_replayed_count = available_count;
+            } else if lease.is_none() && peer.is_view_limited() {
+                // Even a manifest would take several minutes of a budget.
+                upload.replace_offer(None);
+                upload.is_withheld = false;
+                continue;
+            } else if peer.view_limit.is_some() {
+                upload.is_streaming = false;
+            }
             let encoding = (inventory.find_base_count(peer), available_count);
             let has_encoding = lease.is_some()
                 || encodings.len() < MAX_ROW_ENCODING_COUNT

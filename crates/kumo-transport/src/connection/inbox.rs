@@ -132,6 +132,15 @@ impl Inbox {
         )
     }
 
+    /// Has the incomplete bulk message kept on disk, if it is resumable.
+    pub fn store_partial_message(&self) {
+        if let Some(assembly) = &self.assemblies[Channel::Bulk as usize]
+            && let Some(prefix) = assembly.skipped
+        {
+            (self.partial_messages.lock()).store_prefix(prefix.digest, &assembly.bytes);
+        }
+    }
+
     /// Removes the incomplete bulk message, if it is resumable.
     pub fn take_partial_message(&mut self) -> Option<PartialMessage> {
         let assembly = self.assemblies[Channel::Bulk as usize].take()?;

@@ -7,8 +7,11 @@ use std::time::Duration;
 
 use kumo_sync::topology::Responsiveness;
 
-/// The longest heartbeat interval that a peer may announce, and the one assumed until it does.
-pub(crate) const MAX_HEARTBEAT_INTERVAL: Duration = Duration::from_secs(4);
+/// The longest heartbeat interval of a link without a budget, and the one assumed until the peer announces its own.
+const MAX_HEARTBEAT_INTERVAL: Duration = Duration::from_secs(4);
+/// The intervals of the two ends of a link with a budget. Heartbeats then take 0.4 MB a day, and a failed hub is replaced in
+/// time for a recall to arrive within two minutes.
+const METERED_INTERVALS: (Duration, Duration) = (Duration::from_secs(50), Duration::from_secs(55));
 /// After this long without a byte, a link is reported as silent, however long it stays open.
 const MAX_UNREPORTED_SILENCE: Duration = Duration::from_secs(8);
 /// The time allowed for an answer, besides multiples of the measured delay.
@@ -33,11 +36,23 @@ const MIN_OUTAGE_ROUND_TRIP: Duration = Duration::from_millis(100);
 /// The shortest time between keepalives to a QUIC peer that is late. They find the end of an outage.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(250);
 
+/// Whether one end of a link may use [`METERED_INTERVALS`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum MeteredRole {
+    None,
+    /// It announces the long interval, and uses it once the peer does too. Release 0.4.0 never does.
+    Requester,
+    /// It follows the peer's announcement.
+    Acceptor,
+}
+
 /// The failure detector of one connection.
 #[derive(Debug)]
 pub(super) struct Liveness {
     pub interval: Duration,
-    pub peer_interval: Duration,
+    pub announced_interval: Duration,
+    peer_interval: Duration,
+    peer_announced_interval: Duration,
     last_sent_at: Duration,
     last_heard_at: Duration,
     /// When the first ping since the peer's last byte was sent.
@@ -69,7 +84,9 @@ impl Liveness {
     pub fn new(interval: Duration, handshake_time: Duration) -> Self {
         Self {
             interval,
+            announced_interval: interval,
             peer_interval: MAX_HEARTBEAT_INTERVAL,
+            peer_announced_interval: MAX_HEARTBEAT_INTERVAL,
             last_sent_at: Duration::ZERO,
             last_heard_at: Duration::ZERO,
             pinged_at: None,
@@ -87,6 +104,33 @@ impl Liveness {
             transfer_period: (0, Duration::ZERO),
             transferring_until: Duration::ZERO,
         }
+    }
+
+    /// Records the interval in the peer's ping. It takes effect at the next [`Self::set_interval`].
+    pub fn record_peer_interval(&mut self, interval: Duration) {
+        self.peer_announced_interval = interval;
+    }
+
+    /// Sets this end's `interval` for a link without a budget. Returns whether the peer must be told of a change.
+    pub fn set_interval(&mut self, interval: Duration, role: MeteredRole) -> bool {
+        let is_metered =
+            role != MeteredRole::None && self.peer_announced_interval > MAX_HEARTBEAT_INTERVAL;
+        let announced = match role {
+            MeteredRole::Requester => METERED_INTERVALS.0,
+            MeteredRole::Acceptor if is_metered => METERED_INTERVALS.1,
+            _ => interval,
+        };
+        (self.interval, self.peer_interval) = match is_metered {
+            true => (
+                announced,
+                self.peer_announced_interval.min(METERED_INTERVALS.1),
+            ),
+            false => (
+                interval,
+                self.peer_announced_interval.min(MAX_HEARTBEAT_INTERVAL),
+            ),
+        };
+        std::mem::replace(&mut self.announced_interval, announced) != announced
     }
 
     pub fn record_sent(&mut self, now: Duration) {
@@ -246,7 +290,8 @@ impl Liveness {
                 self.get_expected_time() + MIN_TIMEOUT / 2 + 2 * self.peak_delay
             }
         };
-        time.min(self.last_heard_at + MAX_UNREPORTED_SILENCE)
+        let idle_duration = self.peer_interval.saturating_sub(MAX_HEARTBEAT_INTERVAL);
+        time.min(self.last_heard_at + idle_duration + MAX_UNREPORTED_SILENCE)
     }
 
     pub fn get_responsiveness(&self, now: Duration) -> Responsiveness {

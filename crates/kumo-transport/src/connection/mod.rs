@@ -50,11 +50,12 @@ use crate::{
     },
     quic::{BULK_STREAM, CONTROL_STREAM, QuicStreams},
     resume::{PartialMessage, SharedPartialMessages},
+    socket::MAX_LOCAL_ROUND_TRIP,
     task::Reporter,
     tls::Protocol,
 };
 use frame::Frame;
-use liveness::{Liveness, MAX_HEARTBEAT_INTERVAL};
+use liveness::{Liveness, MeteredRole};
 use load::{LoadMeter, SENT};
 use outbox::Outbox;
 use path_hint::PathMeter;
@@ -75,6 +76,9 @@ const MIN_REPORTED_CHANGE_MICROS: u64 = 2_000;
 pub(crate) struct Settings {
     pub heartbeat_interval: Duration,
     pub is_mesh: bool,
+    pub is_to_other_site: bool,
+    /// Whether this end asks for the long heartbeat interval of a link that has a budget.
+    pub is_metered: bool,
     /// Whether this end dialed a confirmer and is none itself.
     pub is_to_hub: bool,
     /// Whether the peer is the upstream peer and no confirmer, whichever end dialed.
@@ -179,6 +183,7 @@ pub(crate) struct Connection {
     reported_rate: u64,
     /// Whether the engine has yet to be told that this TCP path is long.
     may_upgrade: bool,
+    settings: Settings,
 }
 
 impl Connection {
@@ -217,6 +222,7 @@ impl Connection {
             responsiveness: Responsiveness::Responsive,
             reported_rate: 0,
             may_upgrade: true,
+            settings,
         };
         connection.liveness.is_quic = is_quic;
         connection.outbox.has_packets = session.protocol == Protocol::Subflow;
@@ -232,6 +238,9 @@ impl Connection {
     pub async fn run(mut self, mut commands: mpsc::UnboundedReceiver<Command>) {
         let error = self.exchange_frames(&mut commands).await.err();
         let inbox = &mut self.readers[self.get_bulk_reader_index()].inbox;
+        if self.settings.is_to_hub {
+            inbox.store_partial_message();
+        }
         let partial_message = inbox.take_partial_message();
         if let Some(meter) = &self.path_meter {
             self.resources.path_hint.store(Instant::now(), meter.hint);
@@ -300,8 +309,8 @@ impl Connection {
 
     fn configure(&mut self, settings: Settings) {
         self.load.is_enabled = settings.reports_load;
-        self.is_ping_needed |= settings.heartbeat_interval != self.liveness.interval;
-        self.liveness.interval = settings.heartbeat_interval;
+        self.settings = settings;
+        self.update_heartbeat();
         self.liveness.is_to_relay = settings.is_to_relay;
         self.window.is_mesh = settings.is_mesh;
         let budget = &self.resources.unknown_key_budget;
@@ -311,6 +320,23 @@ impl Connection {
         if let Carrier::Quic(streams) = &mut self.carrier {
             streams.set_receive_window(settings.is_unknown_key);
         }
+    }
+
+    fn update_heartbeat(&mut self) {
+        let Settings {
+            heartbeat_interval,
+            is_metered,
+            is_to_hub,
+            is_mesh,
+            is_unknown_key,
+            ..
+        } = self.settings;
+        let role = match is_metered {
+            true => MeteredRole::Requester,
+            false if is_to_hub || is_mesh || is_unknown_key => MeteredRole::None,
+            false => MeteredRole::Acceptor,
+        };
+        self.is_ping_needed |= self.liveness.set_interval(heartbeat_interval, role);
     }
 
     fn offer_message(&mut self, message: PartialMessage) {
@@ -434,6 +460,12 @@ impl Connection {
             return;
         };
         let socket = session.socket();
+        let Settings {
+            is_to_hub,
+            is_to_other_site,
+            ..
+        } = self.settings;
+        socket.set_uplink(is_to_other_site && (is_to_hub || round_trip >= MAX_LOCAL_ROUND_TRIP));
         // Behind a nearby proxy, TCP is about as fast as QUIC, and a change would pause the link for two round trips.
         let is_long = |tcp_round_trip| tcp_round_trip >= MIN_LONG_ROUND_TRIP / 2;
         let has_lengthened = self.may_upgrade
@@ -452,7 +484,8 @@ impl Connection {
         match frame {
             Frame::Ping { interval_ms } => {
                 let interval = Duration::from_millis(interval_ms.into());
-                self.liveness.peer_interval = interval.min(MAX_HEARTBEAT_INTERVAL);
+                self.liveness.record_peer_interval(interval);
+                self.update_heartbeat();
                 self.owed_pong_count = self.owed_pong_count.saturating_add(1);
                 self.last_ping_arrival = self.started_at.elapsed();
             }

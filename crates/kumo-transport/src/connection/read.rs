@@ -127,7 +127,7 @@ impl Connection {
         }
         let now = self.started_at.elapsed();
         if self.readers[stream_index].poll_bulk_progress(now) {
-            self.report(Report::BulkProgress);
+            self.report_bulk_progress(stream_index);
         }
         if let (Some(meter), Some(round_trip)) =
             (&mut self.path_meter, self.window.base_round_trip())
@@ -184,6 +184,14 @@ impl Connection {
             self.load.has_blocked = true;
         }
         Ok(())
+    }
+
+    /// A message from a hub that takes this long may not end before the process does.
+    pub(super) fn report_bulk_progress(&self, reader_index: usize) {
+        if self.settings.is_to_hub {
+            self.readers[reader_index].inbox.store_partial_message();
+        }
+        self.report(Report::BulkProgress);
     }
 
     pub(super) fn deliver_blocked_message(

@@ -198,7 +198,7 @@ impl Connection {
                 None => {}
             }
             if self.readers[SEGMENT_READER].poll_bulk_progress(now) {
-                self.report(Report::BulkProgress);
+                self.report_bulk_progress(SEGMENT_READER);
             }
         }
         match self.subflows.receiver.poll_window_update() {

@@ -143,7 +143,7 @@ impl Connection {
         self.liveness.record_sent(now);
         let is_due = self.liveness.is_ping_due(now);
         if std::mem::take(&mut self.is_ping_needed) || is_due {
-            let interval_ms = self.liveness.interval.as_millis() as u16;
+            let interval_ms = self.liveness.announced_interval.as_millis() as u16;
             Frame::Ping { interval_ms }.encode(batch);
             self.window.record_ping(now);
             self.liveness.record_ping(now);

@@ -127,10 +127,17 @@ impl Engine {
             true => LOCAL_HEARTBEAT_INTERVAL,
             false => UPLINK_HEARTBEAT_INTERVAL,
         };
+        let is_to_hub = is_outbound && !is_mesh && members.confirmers.contains(&peer);
+        // Nodes without a site share no LAN.
+        let is_to_other_site = !is_mesh
+            && (self.config.site.is_empty()
+                || (self.topology.get_peer_site(link)).is_some_and(|site| site != self.site));
         Settings {
+            is_to_other_site,
+            is_metered: self.uplinks.is_metered && is_to_hub && is_to_other_site,
             heartbeat_interval: interval + ACCEPTOR_HEARTBEAT_DELAY * u32::from(!is_outbound),
             is_mesh,
-            is_to_hub: is_outbound && !is_mesh && members.confirmers.contains(&peer),
+            is_to_hub,
             is_to_relay: kind == Some(LinkKind::Upstream) && !members.confirmers.contains(&peer),
             reports_load: kind.is_some()
                 && (self.is_confirmer() || members.confirmers.contains(&peer)),

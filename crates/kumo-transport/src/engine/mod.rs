@@ -43,7 +43,7 @@ use crate::{
     is_hub_site,
     listener::InterfaceChange,
     multipath::message::SubflowKey,
-    resume::NonMemberMessages,
+    resume::{NonMemberMessages, PartialMessages},
     socket::is_assigned,
     statistics::Statistics,
     task::Reporter,
@@ -191,7 +191,9 @@ impl Engine {
             refusals: keys::Refusals::default(),
             resources: Resources {
                 report: create_reporter(&inputs, |(link, report)| Input::Report(link, report)),
-                partial_messages: Arc::default(),
+                partial_messages: Arc::new(
+                    PartialMessages::open(config.partial_message_directory.clone()).into(),
+                ),
                 path_hint: SharedPathHint::default(),
                 unknown_key_budget: Arc::new(Semaphore::new(UNKNOWN_KEY_BUDGET_BYTES)),
             },
@@ -310,6 +312,9 @@ impl Engine {
             }
             Input::SetMetered(is_metered) => {
                 (self.uplinks.is_metered, self.uplinks.is_outdated) = (is_metered, true);
+                for link in Vec::from_iter(self.links.keys().copied()) {
+                    self.refresh_link(link);
+                }
             }
             Input::SubflowDialed(connection, result) => {
                 self.handle_subflow_dialed(connection, result)

@@ -130,7 +130,9 @@ impl Engine {
         owner: Option<Owner>,
     ) {
         let (commands, receiver) = mpsc::unbounded_channel();
-        let settings = self.compute_settings(connection, session.peer, owner.is_some());
+        let mut settings = self.compute_settings(connection, session.peer, owner.is_some());
+        // The topology knows no site of a subflow.
+        settings.is_to_other_site = settings.is_to_hub;
         let (dialer, state) = (
             owner.is_none().then_some(session.peer),
             State::Open(commands),

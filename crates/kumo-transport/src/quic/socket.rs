@@ -30,6 +30,21 @@ struct Counted<T> {
     is_muted: Arc<AtomicBool>,
 }
 
+impl<T> Counted<T> {
+    /// Only an uplink dials over QUIC.
+    fn count_wire_bytes(&self, remote: SocketAddr, byte_count: usize, packet_count: usize) {
+        let header_bytes = if remote.ip().to_canonical().is_ipv4() {
+            28
+        } else {
+            48
+        };
+        if self.side.is_client() {
+            let wire_bytes = byte_count + packet_count * header_bytes;
+            (self.counters.uplink).fetch_add(wire_bytes as u64, Ordering::Relaxed);
+        }
+    }
+}
+
 /// Discards all later packets of a socket when it is dropped, unless it is released first.
 pub(super) struct MuteGuard(Arc<AtomicBool>);
 
@@ -82,6 +97,9 @@ impl AsyncUdpSocket for Counted<Box<dyn AsyncUdpSocket>> {
         let buffer_count = ready!(self.inner.poll_recv(context, buffers, metadata))?;
         let lengths = metadata[..buffer_count].iter().map(|item| item.len as u64);
         (self.counters.received).fetch_add(lengths.sum(), Ordering::Relaxed);
+        for item in &metadata[..buffer_count] {
+            self.count_wire_bytes(item.addr, item.len, item.len.div_ceil(item.stride.max(1)));
+        }
         Poll::Ready(Ok(buffer_count))
     }
 
@@ -116,6 +134,7 @@ impl UdpSender for Counted<Pin<Box<dyn UdpSender>>> {
         };
         ready!(self.inner.as_mut().poll_send(&transmit, context))?;
         (self.counters.sent).fetch_add(transmit.contents.len() as u64, Ordering::Relaxed);
+        self.count_wire_bytes(transmit.destination, transmit.contents.len(), 1);
         Poll::Ready(Ok(()))
     }
 

@@ -37,6 +37,8 @@ impl End {
         let (commands, receiver) = mpsc::unbounded_channel();
         let (sender, reports) = mpsc::unbounded_channel();
         let settings = Settings {
+            is_metered: false,
+            is_to_other_site: true,
             heartbeat_interval: Duration::from_millis(if is_to_hub { 3_000 } else { 3_500 }),
             is_mesh: false,
             is_to_hub,

@@ -151,6 +151,13 @@ impl EntryExchange {
             };
             available.start..available.end.min(limit)
         };
+        if session.is_uplink && !session.unpushed.is_empty() {
+            let upload_at = (session.uploaded_at).map(|time| time + peers.get_upload_gathering());
+            match upload_at.filter(|time| now < *time) {
+                Some(time) => return time,
+                None => session.uploaded_at = Some(now),
+            }
+        }
         let push_at = session.pushed_at + session.push_delay;
         if is_downward && !session.unpushed.is_empty() {
             if now < push_at {

@@ -60,6 +60,8 @@ pub(super) struct Session {
     /// Logs that grew, and are to be pushed.
     pub unpushed: BTreeSet<LogId>,
     pub pushed_at: Duration,
+    /// When new entries were last pushed to a hub.
+    pub uploaded_at: Option<Duration>,
     /// Doubles while pushes follow each other closely, and is zero after a pause or once the stream is sparse.
     pub push_delay: Duration,
     /// Logs that grew, and are to be announced at `announce_at`.

@@ -1,5 +1,7 @@
 //! `kumo bench follow`: what the fleet's steady writes cost a device that only follows them, and a hub.
 
+mod budget;
+
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,6 +9,7 @@ use std::time::Duration;
 use serde::Serialize;
 use tokio::time::{Instant, sleep, sleep_until};
 
+use self::budget::{BudgetArgs, BudgetReport, BudgetRun};
 use super::probe::{ProbeConfig, ProbeKind, Probes, write_with_retry};
 use super::statistics::Samples;
 use super::threads::{
@@ -20,7 +23,7 @@ use crate::launcher::{Cluster, ClusterConfig, ClusterPlan, ProgramArgs};
 use crate::names::format_truck_name;
 use crate::output::{print_result, print_step};
 use crate::verify::{SavedOperations, verify_cluster};
-use crate::workload::{StandardWorkload, Workload, WorkloadArgs};
+use crate::workload::{DataKind, StandardWorkload, Workload, WorkloadArgs};
 
 const CAMP_SIZE: usize = 8;
 const FOLLOWING_CAMP_COUNT: usize = 2;
@@ -44,7 +47,7 @@ pub struct FollowArgs {
     #[arg(long)]
     follower_write_seconds: Option<u16>,
     /// Seconds of writing before the measurement.
-    #[arg(long, default_value_t = 3)]
+    #[arg(long, default_value_t = 15)]
     warmup_seconds: u32,
     /// Seconds to measure.
     #[arg(long, default_value_t = 60, value_parser = clap::value_parser!(u32).range(1..))]
@@ -52,9 +55,14 @@ pub struct FollowArgs {
     /// Number of items. The view has 450 stock rows per item.
     #[arg(long, default_value_t = 2_000)]
     items: usize,
+    /// The content of the generated operations.
+    #[arg(long, value_enum, default_value = "standard")]
+    data: DataKind,
     /// Seed of the generated workload.
     #[arg(long, default_value_t = 1)]
     seed: u64,
+    #[command(flatten)]
+    budget: BudgetArgs,
     #[command(flatten)]
     links: LinkArgs,
     #[command(flatten)]
@@ -121,6 +129,7 @@ impl FollowArgs {
         );
         let workload = StandardWorkload::new(&WorkloadArgs {
             seed: self.seed,
+            data: self.data,
             items: Some(self.items),
             ..WorkloadArgs::default()
         })?;
@@ -129,6 +138,11 @@ impl FollowArgs {
             links: self.links.build_profile(),
             ..ClusterConfig::new(plan)?
         });
+        if let Some(budget) = self.budget.uplink_budget_mb_per_day {
+            let measure = async |cluster: &_| self.measure_budget(cluster, workload, budget).await;
+            let report = run_on_new_cluster(config, self.timeout_seconds, measure)?;
+            return print_result(is_json, &report, &serde_json::to_string_pretty(&report)?);
+        }
         let measure = async |cluster: &_| self.measure(cluster, workload).await;
         let report = run_on_new_cluster(config, self.timeout_seconds, measure)?;
         print_result(is_json, &report, &serde_json::to_string_pretty(&report)?)
@@ -175,6 +189,29 @@ impl FollowArgs {
         }
         sleep_until(end).await;
         Ok(max_seconds)
+    }
+
+    async fn measure_budget(
+        &self,
+        cluster: &Arc<Cluster>,
+        workload: StandardWorkload,
+        budget: kumo_node::UplinkBudget,
+    ) -> anyhow::Result<BudgetReport> {
+        let devices = cluster.list_devices();
+        let first_writer = devices.start + FOLLOWING_CAMP_COUNT * CAMP_SIZE;
+        let run = BudgetRun {
+            cluster,
+            saved: self.prepare_cluster(cluster, &workload).await?,
+            workload,
+            followers: devices.start..first_writer,
+            writers: first_writer..devices.end,
+            fleet: (self.devices.max(devices.len()), self.write_rate),
+            seconds: (self.warmup_seconds, self.seconds),
+        };
+        self.budget.apply_budget(&run, budget).await?;
+        let links = self.links.build_profile();
+        super::shape_links(cluster, &[], &Vec::from_iter(devices), &links).await?;
+        self.budget.measure(run).await
     }
 
     async fn measure(
