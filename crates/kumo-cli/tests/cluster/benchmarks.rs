@@ -56,6 +56,7 @@ fn return_is_verified_when_the_leader_is_lost_and_its_recording_gives_the_same_r
     );
     assert_eq!(report["absent_hubs"].as_array().unwrap().len(), 1);
     assert!(report["merge_seconds"].is_f64(), "{report}");
+    assert!(report["final_seconds"].is_f64(), "{report}");
     assert!(report["hub_time"]["cpu_seconds"]["core"].is_f64());
     let copy = sandbox.run_json("bench return-report recording");
     for field in ["verified", "absent_hubs", "anchors", "largest_backlog"] {

@@ -54,6 +54,16 @@ impl LengthRecorder {
         Self { lengths, tasks }
     }
 
+    /// Waits until each of the nodes with `indexes` is recorded with `length`.
+    pub async fn wait_for_length(&self, indexes: &[usize], length: u64) {
+        let has_length = |&index: &usize| {
+            (self.lengths.lock().0[index].last()).is_some_and(|(last, _)| *last >= length)
+        };
+        while !indexes.iter().all(has_length) {
+            tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+        }
+    }
+
     /// Stops the polls. Call it once every node is idle.
     pub fn finish(mut self) -> anyhow::Result<ConfirmedLengths> {
         if let Some(result) = self.tasks.try_join_next() {

@@ -47,7 +47,7 @@ impl Benchmark {
         let observe = async {
             cluster.supervise(self.wait_for_merge(&observer)).await?;
             print_step("every peer has merged; waiting for the last reconcile");
-            let finish = self.wait_until_final(&observer, probes);
+            let finish = self.wait_until_final(&observer, probes, &recorder);
             self.run_stage("the final stock", finish).await
         };
         let result = observe.await;
@@ -146,7 +146,12 @@ impl Benchmark {
 
     /// Ends the fresh writes, and waits until every node has all that the hubs write afterwards. Returns `false` if they
     /// may write more.
-    async fn wait_until_final(&self, observer: &Observer, probes: Probes) -> anyhow::Result<bool> {
+    async fn wait_until_final(
+        &self,
+        observer: &Observer,
+        probes: Probes,
+        recorder: &LengthRecorder,
+    ) -> anyhow::Result<bool> {
         let cluster = &self.cluster;
         probes.finish().await?;
         let is_running =
@@ -158,9 +163,10 @@ impl Benchmark {
             is_idle = wait_until_idle(cluster, hubs.clone(), idle_timeout) => is_idle?,
             result = self.wait_until_reconciled(&hubs) => result.map(|()| true)?,
         };
-        let statuses = cluster.fetch_statuses(hubs).await?;
+        let statuses = cluster.fetch_statuses(hubs.clone()).await?;
         let length = statuses.iter().map(|status| status.confirmed_length).max();
-        (cluster.wait_for_confirmed_length(cluster.list_devices(), length.unwrap_or(0))).await?;
+        let nodes = Vec::from_iter(hubs.into_iter().chain(cluster.list_devices()));
+        (recorder.wait_for_length(&nodes, length.unwrap_or(0))).await;
         Ok(is_idle)
     }
 
