@@ -23,6 +23,7 @@ pub use kumo_cli::check_csv;
 pub use kumo_node::check_invitation;
 pub use kumo_store::view_store::check_page;
 pub use kumo_sync::snapshot::rows::fuzzing::check_row_assembly;
+pub use kumo_sync::steps::fuzzing::check_step;
 pub use kumo_view::check_segment;
 pub use ledger::{check_ledger_json, check_ledger_operations};
 pub use peers::{check_aged_replica, check_bundle, check_replica, check_requests};
@@ -35,7 +36,7 @@ use kumo_log::codec::{read_varint, write_varint};
 pub type Check = fn(&[u8]);
 
 /// Each target's name and check.
-pub const TARGETS: [(&str, Check); 28] = [
+pub const TARGETS: [(&str, Check); 29] = [
     ("aged_replica", check_aged_replica),
     ("merged_checkpoints", check_merged_checkpoints),
     ("requests", check_requests),
@@ -60,6 +61,7 @@ pub const TARGETS: [(&str, Check); 28] = [
     ("records", check_records),
     ("replica", check_replica),
     ("snapshot_chunk", check_snapshot_chunk),
+    ("steps", check_step),
     ("storage", check_storage),
     ("storage_frames", check_storage_frames),
     ("transport", check_transport),

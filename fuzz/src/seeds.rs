@@ -138,6 +138,10 @@ pub fn generate_seeds() -> BTreeMap<&'static str, Vec<Vec<u8>>> {
         ("bulletins", crate::bulletins::generate_bulletin_steps()),
         ("csv", generate_tables()),
         ("entry_stream", generate_entry_streams(&runs[1])),
+        (
+            "steps",
+            Vec::from_iter((0..4).map(|mode| [1, mode, 0, 0, 0].into_iter().chain((0..96_u8).map(|index| index.wrapping_mul(67))).collect())),
+        ),
         ("row_assembly", generate_row_actions()),
         ("row_stream", generate_row_streams(&operations)),
         ("http", generate_requests()),

@@ -217,11 +217,16 @@ impl ClusterConfig {
             retained_bytes: SnapshotConfig::default().retained_bytes,
             reserved_bytes: 0,
             uses_steps: true,
+            step_overhead_bytes: 0,
             replay_limits: ReplayLimits {
                 margin_bytes: 0,
                 streaming_margin_bytes: choose(random, &[0, 16 << 20]),
             },
         };
+        // Steps would otherwise replace most downloads of snapshots.
+        if config.view.cache_bytes > 0 {
+            config.snapshots.step_overhead_bytes = 4 << 10;
+        }
         config
     }
 }

@@ -451,10 +451,12 @@ fn summarize_run(cluster: Cluster) -> Statistics {
         .clone()
         .filter_map(|node| cluster.get_status(node))
         .flat_map(|status| status.counters);
-    let fast_forward_count = counters
-        .filter(|(name, _)| *name == "snapshot_jumps")
-        .map(|(_, count)| count)
-        .sum();
+    let sum_counters = |expected| {
+        let matching = counters.clone().filter(|(name, _)| *name == expected);
+        matching.map(|(_, count)| count).sum()
+    };
+    let [fast_forward_count, step_count, failed_step_count] =
+        ["snapshot_jumps", "steps_installed", "steps_failed"].map(sum_counters);
     let storages = nodes.filter_map(|node| cluster.get_storage(node));
     let incomplete_count = storages
         .clone()
@@ -503,6 +505,8 @@ fn summarize_run(cluster: Cluster) -> Statistics {
             writes.filter(is_lost).count() as u64,
         ),
         ("fast-forward of a running process", fast_forward_count),
+        ("installed step", step_count),
+        ("failed step", failed_step_count),
         ("device with pruned history", pruned_count as u64),
         ("simulated second", cluster.now().as_secs()),
     ];

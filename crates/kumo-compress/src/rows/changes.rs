@@ -40,7 +40,7 @@ impl ChangeEncoder {
         let codec = &mut self.0;
         codec.model.start_encoding();
         (codec.code_keys(changes, |_, _| ()))
-            .and_then(|()| codec.code_values(changes, |_, _| ()))
+            .and_then(|()| codec.code_values(changes, |_| ()))
             .expect("only a decoder fails");
         codec.model.predictor.coder.finish_encoding()
     }
@@ -51,7 +51,7 @@ impl ChangeEncoder {
 pub struct ChangeDecoder(RowCodec);
 
 impl ChangeDecoder {
-    /// Passes each key of the next piece and its new value to `visit`. `read_base` gets ascending keys, and passes the index
+    /// Passes each change of the next piece to `visit`. `read_base` gets ascending keys, and passes the index
     /// and the present value of each that has one to its second argument.
     ///
     /// Damaged `bytes`, or other present values than the encoder's, give an error or wrong rows, so the caller must verify
@@ -60,7 +60,7 @@ impl ChangeDecoder {
         &mut self,
         bytes: &[u8],
         read_base: impl FnOnce(&[&[u8]], &mut dyn FnMut(usize, &[u8])) -> Result<(), E>,
-        visit: impl FnMut(&[u8], Option<&[u8]>),
+        visit: impl FnMut(Change<'_>),
     ) -> Result<(), E> {
         let codec = &mut self.0;
         codec.model.start_decoding(bytes, MAX_PIECE_BYTES)?;
@@ -127,11 +127,11 @@ impl RowCodec {
         Ok(())
     }
 
-    /// Codes the value of each of `changes`, and passes it to `visit` with its key.
+    /// Codes the value of each of `changes`, and passes the result to `visit`.
     fn code_values(
         &mut self,
         changes: &[Change<'_>],
-        mut visit: impl FnMut(&[u8], Option<&[u8]>),
+        mut visit: impl FnMut(Change<'_>),
     ) -> Result<(), DecodeError> {
         let model = &mut self.model;
         for change in changes {
@@ -147,7 +147,10 @@ impl RowCodec {
                 table: features.table as u8,
             });
             if !has_value {
-                visit(change.key, None);
+                visit(Change {
+                    value: None,
+                    ..*change
+                });
                 continue;
             }
             let base = (change.base).map(|base| (base, self.activity.predict_levels(features)));
@@ -156,7 +159,10 @@ impl RowCodec {
             if let Some(base) = change.base {
                 self.activity.record_row(count_events(base, value));
             }
-            visit(change.key, Some(value));
+            visit(Change {
+                value: Some(value),
+                ..*change
+            });
         }
         Ok(())
     }

@@ -313,6 +313,8 @@ impl StatusSources<'_> {
                 ("entries_written", counters.written_entry_count),
                 ("links_closed", counters.closed_link_count),
                 ("snapshot_jumps", self.snapshots.fast_forward_count()),
+                ("steps_failed", self.snapshots.step_counts()[1]),
+                ("steps_installed", self.snapshots.step_counts()[0]),
                 ("syncs", counters.sync_count),
                 ("uplink_message_bytes_sent", counters.uplink_message_bytes),
             ],

@@ -29,6 +29,8 @@ pub(crate) struct Downloader {
     stored_target: Option<SharedSnapshot>,
     downloads: Downloads,
     row_receiver: RowReceiver,
+    /// Whether this node accepts steps, and so builds a base only once a snapshot is recommended.
+    pub expects_steps: bool,
 }
 
 impl Downloader {
@@ -39,6 +41,7 @@ impl Downloader {
             downloads: Downloads::new(stored_target.clone()),
             stored_target,
             row_receiver: RowReceiver::default(),
+            expects_steps: false,
         }
     }
 
@@ -331,7 +334,9 @@ impl Downloader {
             && !self.row_receiver.has_pieces()
             && self
                 .downloads
-                .is_row_stream_expected(peers, checkpoint_count, |key| storage.is_confirmer(key))
+                .is_row_stream_expected(peers, checkpoint_count, |key| {
+                    !self.expects_steps && storage.is_confirmer(key)
+                })
     }
 }
 

@@ -265,7 +265,7 @@ impl Installation {
             && env.is_due(retry_at)
             && storage.history().durable_checkpoint_count() >= view_count
             && !self.is_waiting_for_replay(storage, env)
-            && (site_count.is_none_or(|count| count >= id.first_start_count)
+            && (site_count.is_none_or(|count| count >= storage.checkpoint_count())
                 || env.is_due(completed_at + MAX_SITE_DELAY));
         if !is_due {
             env.wake_at(env.now() + POLL_INTERVAL);

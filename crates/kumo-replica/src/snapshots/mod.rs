@@ -100,6 +100,8 @@ pub struct SnapshotConfig {
     pub reserved_bytes: u64,
     /// Whether the node records, sends and accepts steps. Without them it catches up as release 0.4.0 does, which tests use.
     pub uses_steps: bool,
+    /// What a step adds to the bytes of its rows: the chain state, signatures, and the request for the own outcomes.
+    pub step_overhead_bytes: u64,
 }
 
 impl Default for SnapshotConfig {
@@ -112,6 +114,7 @@ impl Default for SnapshotConfig {
             retained_bytes: 32 << 20,
             reserved_bytes: 4 << 20,
             uses_steps: true,
+            step_overhead_bytes: 4 << 10,
             replay_limits: ReplayLimits {
                 margin_bytes: 512 << 10,
                 streaming_margin_bytes: 16 << 20,
@@ -276,6 +279,11 @@ impl SnapshotManager {
         self.installation.fast_forward_count()
     }
 
+    /// The numbers of steps that this process has installed, and that it could not use.
+    pub fn step_counts(&self) -> [u64; 2] {
+        self.step_receiver.counts()
+    }
+
     /// The checkpoint count of the snapshot that the peer of `link` was told to download, or 0.
     pub fn get_recommended_count(&self, link: LinkId) -> u64 {
         match self.uploader.uploads().get_offer(link) {
@@ -380,7 +388,7 @@ impl SnapshotManager {
                 (self.step_supply).supply_steps(context, subscriptions, &mut sources, has_snapshot)
             }
             None => (self.step_supply).forward_steps(
-                &mut context.peers,
+                context,
                 subscriptions,
                 &self.step_receiver,
                 has_snapshot,
@@ -472,6 +480,7 @@ impl SnapshotManager {
         if !std::mem::take(&mut self.is_round_due) {
             return;
         }
+        self.downloader.expects_steps = self.step_receiver.is_accepting();
         self.downloader
             .advance(context, &self.view, &mut self.catalog, &self.candidates);
         let demand = self.compute_demand(&context.storage, &context.peers);

@@ -7,6 +7,7 @@ use kumo_log::{Entry, Hash, PublicKey, batch::Batch};
 use kumo_sync::bulletin::BulletinMessage;
 use kumo_sync::replication::{Message, Topic};
 use kumo_sync::snapshot::SnapshotMessage;
+use kumo_sync::steps::StepMessage;
 use kumo_sync::topology::Lane;
 
 use crate::Violation;
@@ -100,6 +101,14 @@ impl AccessChecker {
                 BulletinMessage::Bulletin(signed) => {
                     ("a bulletin", signed.content.checkpoint_count)
                 }
+                _ => return None,
+            },
+            Message::Topic {
+                topic: Topic::STEPS,
+                body,
+                ..
+            } => match kumo_log::codec::decode("step", &body).ok()? {
+                StepMessage::Frame { id, .. } => ("a step", id.end_count),
                 _ => return None,
             },
             Message::Pack(_) => ("a pack", 0),

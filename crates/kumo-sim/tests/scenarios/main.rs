@@ -52,6 +52,7 @@ mod slow_leader;
 mod snapshot_rows;
 mod snapshots;
 mod stale_changes;
+mod steps;
 mod support;
 mod syncing;
 mod waivers;

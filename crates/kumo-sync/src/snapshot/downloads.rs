@@ -187,16 +187,16 @@ impl Downloads {
     }
 
     /// Whether a peer that could send a row stream recommends a snapshot past `checkpoint_count`. A new uplink
-    /// counts until its first status, so that a base is built during that round trip.
+    /// for whose key `may_recommend` holds counts until its first status, so that a base is built during that round trip.
     pub fn is_row_stream_expected(
         &self,
         peers: &Peers,
         checkpoint_count: u64,
-        is_confirmer: impl Fn(&PublicKey) -> bool,
+        may_recommend: impl Fn(&PublicKey) -> bool,
     ) -> bool {
         peers.iter().any(|(link, peer)| {
             let is_new_uplink = peer.kind == LinkKind::Upstream
-                && is_confirmer(&peer.key)
+                && may_recommend(&peer.key)
                 && peer.status.is_none()
                 && peer.estimate.round_trip().is_some();
             let is_recommended = self.offers.get(&link).is_some_and(|offer| {

@@ -95,13 +95,16 @@ impl ChangeList {
         (0..self.len()).map(|index| self.get(index))
     }
 
-    /// Writes each key without the bytes that it shares with the previous one, then its value, and its base if `has_bases`.
+    /// Writes each key without the bytes that it shares with the previous one, `is_base_known`, its value, and its base if `has_bases`.
     pub(super) fn encode(&self, has_bases: bool) -> Vec<u8> {
         let (mut output, mut previous_key) = (Vec::with_capacity(self.bytes.len()), &[][..]);
         for change in self.iter() {
             let pairs = previous_key.iter().zip(change.key);
             let shared_length = pairs.take_while(|(left, right)| left == right).count();
-            write_varint(&mut output, shared_length as u64);
+            write_varint(
+                &mut output,
+                2 * shared_length as u64 + u64::from(change.is_base_known),
+            );
             write_varint(&mut output, (change.key.len() - shared_length) as u64);
             output.extend_from_slice(&change.key[shared_length..]);
             write_value(&mut output, change.value);
@@ -118,8 +121,8 @@ impl ChangeList {
         self.clear();
         let (input, mut previous_key) = (&mut input, 0..0);
         while !input.is_empty() {
-            let shared_length =
-                check_limit("shared_length", read_varint(input)?, previous_key.len())?;
+            let flags = read_varint(input)?;
+            let shared_length = check_limit("shared_length", flags / 2, previous_key.len())?;
             let suffix_length = check_limit(
                 "suffix_length",
                 read_varint(input)?,
@@ -132,7 +135,7 @@ impl ChangeList {
             let change = Change {
                 key: &[],
                 value: read_value(input)?,
-                is_base_known: has_bases,
+                is_base_known: flags % 2 == 1,
                 base: if has_bases { read_value(input)? } else { None },
             };
             self.push_values(start, change);

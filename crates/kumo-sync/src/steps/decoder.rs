@@ -1,7 +1,7 @@
 //! Turns the modeled frames of a step into plain ones, and reads those.
 
 use kumo_chain::ChainState;
-use kumo_compress::{Change, ChangeDecoder};
+use kumo_compress::{Change, ChangeDecoder, ChangeEncoder};
 use kumo_log::{DecodeError, Domain};
 use kumo_store::{FrameList, StoreError};
 
@@ -13,9 +13,43 @@ use super::{
 
 /// The model of one step.
 #[derive(Default)]
-pub struct StepDecoder(ChangeDecoder);
+pub struct StepDecoder {
+    model: ChangeDecoder,
+    /// Present from [`Self::learn_frame`] until the next decoded frame.
+    encoder: Option<ChangeEncoder>,
+}
 
 impl StepDecoder {
+    /// Brings the model past the next frame, of which this node has only the plain form. A step that began at one relay
+    /// can then continue at another.
+    pub fn learn_frame<E: From<DecodeError>>(
+        &mut self,
+        plain_frame: &[u8],
+        read_base: impl Fn(&[&[u8]], &mut dyn FnMut(usize, &[u8])) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let StepFrame::Piece(bytes) = StepFrame::decode(plain_frame)? else {
+            return Ok(());
+        };
+        let mut changes = ChangeList::default();
+        changes.decode(&decompress_bytes(&bytes)?, false)?;
+        let keys = Vec::from_iter(changes.iter().map(|change| change.key));
+        if keys.len() > kumo_compress::MAX_PIECE_ROWS
+            || !keys.is_sorted_by(|left, right| left < right)
+        {
+            return Err(DecodeError::Invalid("keys of a piece").into());
+        }
+        let mut bases = vec![None; keys.len()];
+        read_base(&keys, &mut |index, value| {
+            bases[index] = Some(value.to_vec())
+        })?;
+        let changes = (changes.iter().zip(&bases)).map(|(change, base)| Change {
+            base: base.as_deref().filter(|_| change.is_base_known),
+            ..change
+        });
+        let bytes = (self.encoder.get_or_insert_default()).encode_piece(&Vec::from_iter(changes));
+        self.model.decode_piece(&bytes, read_base, |_| ())
+    }
+
     /// Returns the plain form of the next modeled `frame`. `read_base` reads the view at the step's start, as for
     /// [`ChangeDecoder::decode_piece`]. Only [`read_plain_pieces`] verifies the result.
     pub fn decode_frame<E: From<DecodeError>>(
@@ -27,13 +61,8 @@ impl StepDecoder {
             return Ok(frame.to_vec());
         };
         let mut changes = ChangeList::default();
-        self.0.decode_piece(&bytes, read_base, |key, value| {
-            changes.push(Change {
-                key,
-                value,
-                ..Change::default()
-            })
-        })?;
+        self.encoder = None;
+        (self.model).decode_piece(&bytes, read_base, |change| changes.push(change))?;
         Ok(StepFrame::Piece(compress_bytes(&changes.encode(false)).into()).encode())
     }
 }

@@ -224,7 +224,7 @@ pub struct StepPlan {
     pub estimated_bytes: u64,
 }
 
-/// The stored differences. Each ends where the next starts.
+/// The stored differences. There is a gap between two of them where the confirmer has restarted.
 #[derive(Debug, Default)]
 pub struct DifferenceIndex {
     /// By `start_count`.
@@ -265,12 +265,9 @@ impl DifferenceIndex {
         )
     }
 
-    /// Adds the newest difference. It replaces those that end after its start, and all if it does not follow the others.
+    /// Adds the newest difference. It replaces those that end after its start.
     pub fn push_difference(&mut self, info: DifferenceInfo) {
         (self.differences).retain(|_, other| other.end_count <= info.start_count);
-        if self.get_end_count() != Some(info.start_count) {
-            self.differences.clear();
-        }
         self.differences.insert(info.start_count, info);
         while self.differences.len() > MAX_DIFFERENCE_COUNT
             || self
@@ -294,20 +291,26 @@ impl DifferenceIndex {
         Some(self.differences.last_key_value()?.1.end_count)
     }
 
+    /// The consecutive differences from `start_count` up to `max_end_count`.
+    fn iter_run(
+        &self,
+        start_count: u64,
+        max_end_count: u64,
+    ) -> impl Iterator<Item = &DifferenceInfo> + Clone {
+        let infos = std::iter::successors(self.differences.get(&start_count), |info| {
+            self.differences.get(&info.end_count)
+        });
+        infos.take_while(move |info| info.end_count <= max_end_count)
+    }
+
     /// The differences that make up the step `id`, if there are such.
     pub fn find_differences(&self, id: StepId) -> Option<Vec<DifferenceInfo>> {
-        let later = self
-            .differences
-            .range(id.first_start_count..)
-            .map(|(_, info)| *info);
-        let infos = Vec::from_iter(later.take_while(|info| info.end_count <= id.end_count));
+        let infos = Vec::from_iter(self.iter_run(id.first_start_count, id.end_count).copied());
         let is_boundary = |count| {
             count == id.first_start_count || infos.iter().any(|info| info.end_count == count)
         };
-        (infos.first()?.start_count == id.first_start_count
-            && is_boundary(id.last_start_count)
-            && is_boundary(id.end_count))
-        .then_some(infos)
+        (!infos.is_empty() && is_boundary(id.last_start_count) && is_boundary(id.end_count))
+            .then_some(infos)
     }
 
     /// The longest step up to `max_end_count` for a node whose checkpoint count is any of `min_count` to `max_count`. A
@@ -319,11 +322,7 @@ impl DifferenceIndex {
         view_bytes: u64,
     ) -> Option<StepPlan> {
         let (&first_start_count, _) = self.differences.range(..=min_count).next_back()?;
-        let later = self
-            .differences
-            .range(first_start_count..)
-            .map(|(_, info)| info);
-        let infos = later.take_while(|info| info.end_count <= max_end_count);
+        let infos = self.iter_run(first_start_count, max_end_count);
         let last = infos
             .clone()
             .last()

@@ -9,6 +9,8 @@ mod decoder;
 mod difference;
 mod encoder;
 mod frame;
+#[cfg(any(test, feature = "fuzzing"))]
+pub mod fuzzing;
 mod merger;
 mod message;
 mod planner;

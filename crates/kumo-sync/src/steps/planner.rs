@@ -13,8 +13,6 @@ use crate::{
 
 /// What a step adds to the transfer of its rows, beside two round trips: recording, encoding and installing it.
 const STEP_DELAY: Duration = Duration::from_secs(2);
-/// What a step adds to the bytes of its rows: the chain state, signatures, and the request for the own outcomes.
-const STEP_OVERHEAD_BYTES: f64 = 4096.0;
 /// A subscriber that lags waits at most this long for a step, and then gets checkpoints until there is one.
 const MAX_WAIT: Duration = Duration::from_secs(10);
 /// A step starts this long after the previous one at the earliest, unless it is the last. Each starts with an empty model,
@@ -67,6 +65,8 @@ pub struct StepPlanner<'a> {
     pub forecast: &'a Forecast,
     /// The bytes that steps must save.
     pub limits: ReplayLimits,
+    /// What a step adds to the bytes of its rows.
+    pub overhead_bytes: u64,
     /// The size of the newest snapshot.
     pub view_bytes: u64,
 }
@@ -106,7 +106,7 @@ impl StepPlanner<'_> {
         let entry_count = subscriber.lag_entry_count + forecast.backlog_count;
         let is_overloaded = subscriber.is_overloaded && entry_count >= forecast.snapshot_interval;
         let is_link_lagging = lag.forecast_bytes(lag.entry_bytes)
-            > step_bytes + later_row_bytes + margin_bytes + STEP_OVERHEAD_BYTES;
+            > step_bytes + later_row_bytes + margin_bytes + self.overhead_bytes as f64;
         if !is_link_lagging && !is_overloaded {
             return Delivery::Checkpoints;
         }

@@ -55,7 +55,8 @@ impl ViewChanges {
         self.memory_bytes() <= MAX_RECORDED_BYTES
     }
 
-    fn memory_bytes(&self) -> usize {
+    /// The memory of the changed rows.
+    pub fn memory_bytes(&self) -> usize {
         self.byte_count + (self.layers.iter().map(LayerList::memory_bytes)).sum::<usize>()
     }
 

@@ -41,11 +41,11 @@ fn a_site_gets_the_changed_rows_once_and_continues_at_another_hub() {
     let start_bytes = count_bytes();
     emulator.set_shaping(true);
     test.run_task(test.cluster.start_nodes(DEVICES));
-    let has_stream = |hub: &usize| !test.find_log_lines(*hub, "has_base=true").is_empty();
+    let is_sending = |hub: &usize| !test.find_log_lines(*hub, "sending a step").is_empty();
     wait_until("a part of the rows has arrived", || {
-        HUBS.iter().any(has_stream) && count_bytes() - start_bytes > snapshot_bytes / 10
+        HUBS.iter().any(is_sending) && count_bytes() - start_bytes > snapshot_bytes / 10
     });
-    test.cluster.stop_nodes(HUBS.into_iter().find(has_stream));
+    test.cluster.stop_nodes(HUBS.into_iter().find(is_sending));
     let other_hub = HUBS
         .into_iter()
         .rfind(|hub| test.get_json(*hub, "/v1/status").is_ok());

@@ -51,6 +51,8 @@ pub(crate) struct StepReceiver {
     /// The end of the step that is never dropped.
     protected_count: Option<u64>,
     is_accepting: bool,
+    /// The steps that this process has installed, and those that have failed.
+    counts: [u64; 2],
     failure_count: u32,
     refused_until: Duration,
     lagging_since: Option<Duration>,
@@ -68,6 +70,7 @@ impl StepReceiver {
             sending_link: None,
             protected_count: None,
             is_accepting: false,
+            counts: [0; 2],
             failure_count: 0,
             refused_until: Duration::ZERO,
             lagging_since: None,
@@ -78,6 +81,10 @@ impl StepReceiver {
 
     pub fn store(&self) -> &StepStore {
         &self.store
+    }
+
+    pub fn counts(&self) -> [u64; 2] {
+        self.counts
     }
 
     pub fn is_accepting(&self) -> bool {
@@ -238,6 +245,9 @@ impl StepReceiver {
         bytes: &[u8],
         reserved_bytes: u64,
     ) -> Result<bool, StoreError> {
+        if encoding == Encoding::Modeled && index > 0 {
+            self.store.continue_modeled(id, index)?;
+        }
         let StepRequest { end_count, partial } = self.store.build_request();
         if let Some(partial) =
             partial.filter(|partial| (partial.id, partial.encoding) == (id, encoding))
@@ -333,6 +343,7 @@ impl StepReceiver {
     /// Gives up the pending steps. Checkpoints or a snapshot advance the node instead.
     pub fn record_failure(&mut self, env: &mut Environment, error: &dyn Display) {
         tracing::warn!("cannot use a step, so checkpoints or a snapshot replace it: {error}");
+        self.counts[1] += 1;
         self.refuse_steps(env);
         self.discard_steps(env);
     }
@@ -345,7 +356,7 @@ impl StepReceiver {
     }
 
     pub fn record_installation(&mut self) {
-        self.failure_count = 0;
+        (self.failure_count, self.counts[0]) = (0, self.counts[0] + 1);
     }
 
     /// See [`StepStore::remove_steps`].

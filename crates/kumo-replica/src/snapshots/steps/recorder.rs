@@ -14,14 +14,16 @@ use crate::{SnapshotConfig, context::Context};
 const SHARED_INTERVAL_COUNT: u64 = 4;
 /// The longest wait for such a multiple that the announced backlog will reach.
 const MAX_DELAY: Duration = Duration::from_secs(2);
+/// A difference ends within a snapshot interval only if its changes have this size, so that few are small.
+const MIN_EARLY_BYTES: usize = 1 << 20;
 
 pub(crate) struct Recorder {
     view: ViewHandle,
     index: DifferenceIndex,
     /// The checkpoint count before the difference that a job is writing.
     running_count: Option<u64>,
-    /// The checkpoint count from which differences are stored or will be.
-    covered_count: Option<u64>,
+    /// The checkpoint count before the first difference that is yet to be stored.
+    next_count: Option<u64>,
     /// When the recorded changes stop waiting for further ones.
     write_at: Option<Duration>,
     has_unlisted_files: bool,
@@ -37,7 +39,7 @@ impl Recorder {
             view: view.clone(),
             index,
             running_count: None,
-            covered_count: None,
+            next_count: None,
             write_at: None,
             has_unlisted_files: false,
         }
@@ -47,9 +49,15 @@ impl Recorder {
         &self.index
     }
 
-    /// Whether a step from `checkpoint_count` exists, or will once the view has reached the next snapshot interval.
+    /// Whether a step from `checkpoint_count` will exist once the view has reached the next snapshot interval.
+    pub fn expects_step(&self, checkpoint_count: u64) -> bool {
+        (self.next_count).is_some_and(|count| count <= checkpoint_count)
+    }
+
+    /// Whether a step from `checkpoint_count`, or from the end of the gap that has it, exists or is expected.
     pub fn covers(&self, checkpoint_count: u64) -> bool {
-        (self.covered_count).is_some_and(|count| count <= checkpoint_count)
+        self.expects_step(checkpoint_count)
+            || (self.index.get_start_count()).is_some_and(|count| count <= checkpoint_count)
     }
 
     /// Gives up the stored differences.
@@ -79,12 +87,7 @@ impl Recorder {
             )
         });
         let next_count = self.running_count.or(next_count).filter(|_| is_enabled);
-        self.covered_count = match self.index.get_end_count() {
-            Some(end_count) if next_count.is_some_and(|count| count <= end_count) => {
-                self.index.get_start_count()
-            }
-            _ => next_count,
-        };
+        self.next_count = next_count;
         if let Some(changes) = changes {
             self.running_count = Some(changes.start.checkpoint_count);
             context.env.start_bulk_job(move || {
@@ -111,7 +114,17 @@ impl Recorder {
             .start
             .digest
             .length;
-        let interval = config.interval.max(1) * SHARED_INTERVAL_COUNT;
+        let interval = config.interval.max(1);
+        if recorded.back()?.end.digest.length / interval == start_length / interval
+            && recorded
+                .iter()
+                .map(ViewChanges::memory_bytes)
+                .sum::<usize>()
+                < MIN_EARLY_BYTES
+        {
+            return None;
+        }
+        let interval = interval * SHARED_INTERVAL_COUNT;
         let shared_length = (start_length / interval + 1) * interval;
         let expected_length = (context.storage.chain().confirmed_length())
             .saturating_add(context.peers.get_fleet_backlog());

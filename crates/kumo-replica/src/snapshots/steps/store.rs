@@ -43,14 +43,28 @@ pub(crate) struct PendingStep {
     pub is_received: bool,
 }
 
-/// The frames of a step that is not wholly decoded.
+/// The frames of a step that is not wholly decoded. An empty one stands for a frame that has arrived plain.
 struct ModeledFrames {
     frames: FrameList,
+    /// The index of the next frame for the decoder.
+    next_index: usize,
     /// `None` while a job has it.
     decoder: Option<Box<StepDecoder>>,
     /// The view's worker sets it.
     base: Option<Arc<OnceLock<ConfirmedCapture>>>,
     capture_at: Duration,
+}
+
+impl ModeledFrames {
+    fn new(frames: FrameList) -> Self {
+        Self {
+            frames,
+            next_index: 0,
+            decoder: Some(Box::default()),
+            base: None,
+            capture_at: Duration::ZERO,
+        }
+    }
 }
 
 impl PendingStep {
@@ -127,7 +141,8 @@ impl PendingStep {
             let base = modeled.base.insert(Arc::default()).clone();
             view.capture_confirmed(move |capture| drop(base.set(capture)));
         }
-        let indexes = plain_frames.count_frames()..modeled.frames.count_frames();
+        let indexes = modeled.next_index
+            ..(modeled.frames.count_frames()).min(modeled.next_index + JOB_FRAME_COUNT);
         let base = modeled.base.as_ref().and_then(|base| base.get().cloned());
         let Some(base) = base.filter(|base| !indexes.is_empty() && !is_unusable(base)) else {
             return;
@@ -136,12 +151,20 @@ impl PendingStep {
             modeled.frames.clone(),
             modeled.decoder.take().expect("no job runs"),
         );
+        modeled.next_index = indexes.end;
         env.start_urgent_job(move || {
-            let result = indexes.take(JOB_FRAME_COUNT).try_fold(false, |_, index| {
-                let frame = decoder.decode_frame(&frames.read_frame(index)?, |keys, visit| {
-                    base.get_sorted(keys, visit)
-                })?;
-                plain_frames.append_frame(&frame, reserved_bytes)?;
+            let read_base =
+                |keys: &[&[u8]], visit: &mut dyn FnMut(usize, &[u8])| base.get_sorted(keys, visit);
+            let result = indexes.into_iter().try_fold(false, |_, index| {
+                let frame = frames.read_frame(index)?;
+                if frame.is_empty() {
+                    return (decoder.learn_frame(&plain_frames.read_frame(index)?, read_base))
+                        .map(|()| false);
+                }
+                let frame = decoder.decode_frame(&frame, read_base)?;
+                if index == plain_frames.count_frames() {
+                    plain_frames.append_frame(&frame, reserved_bytes)?;
+                }
                 Ok::<_, ViewError>(StepFrame::is_end(&frame))
             });
             StepJobOutput::Decoded(
@@ -246,19 +269,17 @@ impl StepStore {
         if point.checkpoint_count != header.id.end_count {
             return Err(DecodeError::Invalid("checkpoint_count of a step").into());
         }
+        let is_new = frames.count_frames() == 1;
         let (plain_frames, modeled) = match encoding {
             Encoding::Plain => (frames, None),
             Encoding::Modeled => {
-                let plain_frames =
-                    FrameList::create(&self.file_system, &format_path(header.id, Encoding::Plain))?;
-                plain_frames.append_frame(&frames.read_frame(0)?, 0)?;
-                let modeled = ModeledFrames {
-                    frames,
-                    decoder: Some(Box::default()),
-                    base: None,
-                    capture_at: Duration::ZERO,
+                let path = format_path(header.id, Encoding::Plain);
+                let plain_frames = match is_new {
+                    true => FrameList::create(&self.file_system, &path)?,
+                    false => FrameList::open(&self.file_system, &path)
+                        .or_else(|_| FrameList::create(&self.file_system, &path))?,
                 };
-                (plain_frames, Some(modeled))
+                (plain_frames, Some(ModeledFrames::new(frames)))
             }
         };
         self.next_serial += 1;
@@ -272,6 +293,28 @@ impl StepStore {
             modeled,
             is_received,
         });
+        Ok(())
+    }
+
+    /// Lets modeled frames follow the first `frame_count` plain ones of the partial step, if that is `id` and has that many.
+    pub fn continue_modeled(&mut self, id: StepId, frame_count: u32) -> Result<(), StoreError> {
+        let (file_system, expected) = (
+            self.file_system.clone(),
+            PartialStep {
+                id,
+                encoding: Encoding::Plain,
+                frame_count,
+            },
+        );
+        if let Some(step) = self
+            .get_partial_mut()
+            .filter(|step| step.describe_part() == expected)
+        {
+            let frames = FrameList::create(&file_system, &format_path(id, Encoding::Modeled))?;
+            frames.append_frame(&step.plain_frames.read_frame(0)?, 0)?;
+            (1..frame_count).try_for_each(|_| frames.append_frame(&[], 0))?;
+            step.modeled = Some(ModeledFrames::new(frames));
+        }
         Ok(())
     }
 

@@ -135,12 +135,13 @@ impl StepSupply {
             .collect()
     }
 
-    /// The least checkpoint count that a responsive peer reaches by what it has been sent.
+    /// The least checkpoint count that a responsive peer reaches by what it has been sent or is being sent.
     pub fn find_least_count(&self, peers: &Peers, subscriptions: &Subscriptions) -> Option<u64> {
         let counts = self.recipients.iter().filter_map(|(link, recipient)| {
             let peer =
                 (peers.get(*link)).filter(|peer| !peer.is_silent && recipient.request.is_some())?;
-            Some(recipient.get_sent_count(*link, peer, subscriptions))
+            let sent_count = recipient.get_sent_count(*link, peer, subscriptions);
+            Some((recipient.transfer).map_or(sent_count, |transfer| transfer.id.end_count))
         });
         counts.min()
     }
@@ -160,7 +161,7 @@ impl StepSupply {
     /// Passes the steps of `receiver` on. `has_snapshot` says whether the peer of a link was told to download a snapshot.
     pub fn forward_steps(
         &mut self,
-        peers: &mut Peers,
+        Context { peers, storage, .. }: &mut Context,
         subscriptions: &Subscriptions,
         receiver: &StepReceiver,
         has_snapshot: impl Fn(LinkId) -> bool,
@@ -173,7 +174,15 @@ impl StepSupply {
                 {
                     let count = recipient.get_sent_count(link, peer, subscriptions);
                     let ids = receiver.iter_forwardable(peer).map(|(id, _)| id);
-                    if let Some(id) = ids.filter(|id| id.applies_to(count)).last() {
+                    let certain_count = recipient.get_certain_count(peer);
+                    let is_reached = |id: &StepId| {
+                        id.applies_to(find_certified_count(storage, certain_count, count))
+                    };
+                    if let Some(id) = ids
+                        .filter(|id| id.applies_to(count))
+                        .filter(is_reached)
+                        .last()
+                    {
                         recipient.start_transfer(id, Encoding::Plain);
                     }
                 }
@@ -281,17 +290,16 @@ impl Recipient {
         sent_count: u64,
     ) -> Option<Position> {
         if self.position.counts[1] != sent_count {
-            let read_header =
-                |count: u64| storage.history().read_header(count.checked_sub(1)?).ok();
-            let mut counts = (certain_count + 1..=sent_count)
-                .rev()
-                .take(MAX_UNCERTIFIED_COUNT as usize);
-            let certified_count = counts.find(|count| {
-                read_header(*count).is_some_and(|(_, certificate)| certificate.is_some())
-            });
+            let (checkpoint, _) = storage
+                .history()
+                .read_header(sent_count.checked_sub(1)?)
+                .ok()?;
             self.position = Position {
-                counts: [certified_count.unwrap_or(certain_count), sent_count],
-                confirmed_length: read_header(sent_count)?.0.confirmed_length,
+                counts: [
+                    find_certified_count(storage, certain_count, sent_count),
+                    sent_count,
+                ],
+                confirmed_length: checkpoint.confirmed_length,
             };
         }
         self.position.counts[0] = self.position.counts[0].max(certain_count);
@@ -304,7 +312,9 @@ impl Recipient {
             .request
             .as_mut()
             .and_then(|request| request.partial.take());
-        let partial = partial.filter(|partial| (partial.id, partial.encoding) == (id, encoding));
+        let partial = partial.filter(|partial| {
+            partial.id == id && [encoding, Encoding::Plain].contains(&partial.encoding)
+        });
         let next_index = partial.map_or(0, |partial| partial.frame_count);
         self.transfer = Some(Transfer {
             id,
@@ -384,10 +394,15 @@ impl Recipient {
         let planner = StepPlanner {
             forecast: sources.forecast,
             limits: config.replay_limits,
+            overhead_bytes: config.step_overhead_bytes,
             view_bytes: sources.view_bytes,
         };
         let delivery = match partial {
             Some(_) => Delivery::Step,
+            // Checkpoints lead through a gap between the differences.
+            None if plan.is_none() && !sources.recorder.expects_step(sent_count) => {
+                Delivery::OverdueCheckpoints
+            }
             None => planner.select_delivery(&Subscriber {
                 estimate: peer.estimate,
                 lag_bytes: estimate_bytes(end_count),
@@ -417,6 +432,9 @@ impl Recipient {
             return;
         }
         let key = match (partial, plan) {
+            (Some(partial), _) if partial.encoding == Encoding::Plain => {
+                (partial.id, select_encoding(peer))
+            }
             (Some(partial), _) => (partial.id, partial.encoding),
             (None, Some(plan)) => {
                 let encoding = select_encoding(peer);
@@ -498,6 +516,18 @@ impl Recipient {
         }
         self.transfer.is_none()
     }
+}
+
+/// The checkpoint count that a peer at `certain_count` reaches by the checkpoints up to `sent_count`.
+fn find_certified_count(storage: &ChainStorage, certain_count: u64, sent_count: u64) -> u64 {
+    let is_certified = |count: &u64| {
+        (storage.history().read_header(count - 1))
+            .is_ok_and(|(_, certificate)| certificate.is_some())
+    };
+    let mut counts = (certain_count + 1..=sent_count)
+        .rev()
+        .take(MAX_UNCERTIFIED_COUNT as usize);
+    counts.find(is_certified).unwrap_or(certain_count)
 }
 
 fn has_capacity(peer: &Peer) -> bool {
