@@ -45,6 +45,16 @@ pub(crate) struct StepSources<'a> {
     pub view_bytes: u64,
 }
 
+impl StepSources<'_> {
+    /// Whether a peer at `checkpoint_count` can advance by steps.
+    fn covers(&self, storage: &ChainStorage, checkpoint_count: u64) -> bool {
+        let chain = storage.chain();
+        self.recorder.covers(checkpoint_count)
+            && (chain.confirmers().first_index..=chain.checkpoint_count())
+                .contains(&checkpoint_count)
+    }
+}
+
 /// The step that a link carries.
 #[derive(Clone, Copy)]
 struct Transfer {
@@ -76,6 +86,8 @@ struct Recipient {
     has_early_checkpoints: bool,
     /// Whether steps replace snapshots for it, if it lags.
     is_planned: bool,
+    /// The same for a peer whose subscription has not arrived. It follows the peer's status by a round trip.
+    awaits_subscription: bool,
     is_streaming: bool,
     is_withheld: bool,
     /// While it lags: when its last step began, or else the lag.
@@ -126,13 +138,13 @@ impl StepSupply {
         (self.recipients.get(&link)).is_some_and(Recipient::is_stepping)
     }
 
-    /// The links whose peers get steps if they lag, each with [`Self::is_stepping`].
+    /// The links whose peers get steps if they lag, each with whether no snapshot may be recommended to it.
     pub fn list_planned_links(&self) -> BTreeMap<LinkId, bool> {
-        let planned = (self.recipients.iter())
-            .filter(|(_, recipient)| recipient.is_planned || recipient.is_stepping());
-        planned
-            .map(|(link, recipient)| (*link, recipient.is_stepping()))
-            .collect()
+        let planned = self.recipients.iter().filter_map(|(link, recipient)| {
+            let is_reserved = recipient.is_stepping() || recipient.awaits_subscription;
+            (recipient.is_planned || is_reserved).then_some((*link, is_reserved))
+        });
+        planned.collect()
     }
 
     /// The least checkpoint count that a responsive peer reaches by what it has been sent or is being sent.
@@ -168,6 +180,7 @@ impl StepSupply {
     ) {
         for (&link, recipient) in &mut self.recipients {
             (recipient.is_planned, recipient.is_withheld) = (false, false);
+            recipient.awaits_subscription = false;
             while let Some(peer) = recipient.prepare_round(peers, link, !has_snapshot(link)) {
                 if recipient.transfer.is_none()
                     && recipient.sent_counts.len() < MAX_UNINSTALLED_COUNT
@@ -208,6 +221,14 @@ impl StepSupply {
     ) {
         for (&link, recipient) in &mut self.recipients {
             let is_served = subscriptions.has_subscriber(link) && !has_snapshot(link);
+            recipient.awaits_subscription = recipient.request.is_some()
+                && !subscriptions.has_subscriber(link)
+                && !has_snapshot(link)
+                && (context.peers.get(link)).is_some_and(|peer| {
+                    let count = peer.checkpoint_count();
+                    count >= context.storage.history().get_first_index()
+                        && sources.covers(&context.storage, count)
+                });
             while recipient
                 .prepare_round(&mut context.peers, link, is_served)
                 .is_some()
@@ -342,8 +363,7 @@ impl Recipient {
         );
         let certain_count = self.get_certain_count(peer);
         let was_withheld = std::mem::take(&mut self.is_withheld);
-        self.is_planned = sources.recorder.covers(sent_count)
-            && (chain.confirmers().first_index..=end_count).contains(&sent_count);
+        self.is_planned = sources.covers(&context.storage, sent_count);
         let estimate_bytes = |end_count| {
             context
                 .storage
