@@ -185,9 +185,12 @@ impl Installation {
         let has_snapshot = catalog.get_intact_count() > context.storage.checkpoint_count();
         let step = (receiver.store().pending().front())
             .filter(|step| !has_snapshot && step.is_complete() && step.chain.is_some());
-        if let Err(error) =
-            self.fast_forward_chain(&mut context.storage, catalog, step, &mut context.env)
-        {
+        if let Err(error) = self.fast_forward_chain(
+            &mut context.storage,
+            (catalog, candidates),
+            step,
+            &mut context.env,
+        ) {
             return postpone_fast_forward(&mut context.storage, catalog, &mut context.env, &error);
         }
         if let Some(step) = step.filter(|_| self.is_view_behind()) {
@@ -310,7 +313,7 @@ impl Installation {
     fn fast_forward_chain(
         &mut self,
         storage: &mut ChainStorage,
-        catalog: &mut Catalog,
+        (catalog, candidates): (&mut Catalog, &Candidates),
         step: Option<&PendingStep>,
         env: &mut Environment,
     ) -> Result<(), StoreError> {
@@ -326,6 +329,10 @@ impl Installation {
             if is_step {
                 catalog.record_step(chain.checkpoint_count(), env.now());
                 env.wake_now();
+                // An earlier process has applied the step to the view.
+                if self.installed_count != chain.checkpoint_count() {
+                    candidates.capture_view(&self.view, chain.checkpoint_count());
+                }
             }
             storage.install_chain(env, chain.clone())?;
             let target = if is_step {

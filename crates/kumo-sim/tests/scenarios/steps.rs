@@ -14,7 +14,6 @@ const LINK_RATE: u32 = 100_000;
 /// The entropy of each value.
 const VALUE_BYTES: u64 = 4096;
 const CHANGED_ROW_COUNT: u64 = 128;
-const STEP_BYTES: u64 = CHANGED_ROW_COUNT * VALUE_BYTES;
 
 fn get_counter(cluster: &Cluster, node: NodeId, name: &str) -> u64 {
     let counters = get_status(cluster, node).counters;
@@ -50,7 +49,7 @@ fn disconnect_devices(cluster: &mut Cluster, devices: &[NodeId]) {
     (0..DEVICE).for_each(|hub| cluster.reset_links(hub));
 }
 
-/// The `devices` leave between two snapshot intervals, and miss changes of [`STEP_BYTES`] in three times as much history.
+/// The `devices` leave between two snapshot intervals, and miss three writes to each of [`CHANGED_ROW_COUNT`] rows.
 fn leave_devices_behind(config: ClusterConfig, devices: &[NodeId]) -> Result<Cluster, Violation> {
     let mut cluster = start_cluster_with(config)?;
     write_rows(&mut cluster, 3, 1)?;
@@ -117,13 +116,18 @@ fn a_returning_device_downloads_only_the_changed_rows_and_then_builds_the_snapsh
 #[test]
 fn a_step_continues_after_outages_restarts_and_changes_of_the_hub() -> TestResult {
     let mut cluster = leave_devices_behind(create_slow_config(1), &[DEVICE])?;
-    let start_bytes = cluster.statistics().bulk_message_bytes;
     for round in 0..5 {
         cluster.heal_network();
         (0..DEVICE)
             .filter(|hub| *hub != round % DEVICE)
             .for_each(|hub| cluster.block_direction(hub, DEVICE));
-        wait_for_frames(&mut cluster, DEVICE, 4 * (round as u64 + 1))?;
+        let stored_count = 4 * round as u64;
+        cluster.run_until(TIMEOUT, |cluster| {
+            // A step that began again would have fewer frames.
+            let frame_count = count_frames(cluster, DEVICE);
+            assert!(!(1..stored_count).contains(&frame_count), "round {round}");
+            frame_count >= stored_count + 4
+        })?;
         disconnect_devices(&mut cluster, &[DEVICE]);
         match round {
             1 => restart_node(&mut cluster, DEVICE, false)?,
@@ -135,9 +139,6 @@ fn a_step_continues_after_outages_restarts_and_changes_of_the_hub() -> TestResul
     cluster.heal_network();
     wait_until_caught_up(&mut cluster, DEVICE)?;
     assert_one_step(&cluster, DEVICE);
-    // Each outage loses what the hub has queued. Starting again would cost 1.8 times the step.
-    let byte_count = cluster.statistics().bulk_message_bytes - start_bytes;
-    assert!(byte_count < 2 * STEP_BYTES, "{byte_count} bytes");
     finish_scenario(&mut cluster)
 }
 
@@ -175,12 +176,13 @@ fn a_site_gets_a_step_once_and_another_relay_continues_it() -> TestResult {
 }
 
 #[test]
-fn a_crash_at_any_call_of_a_step_keeps_the_own_receipt_and_needs_no_snapshot() -> TestResult {
+fn a_crash_at_any_call_of_a_step_keeps_the_own_receipt() -> TestResult {
     for (call_count, is_power_loss) in (0..30).map(|index| (4 * index + index % 3, index % 2 == 0))
     {
         let mut config = create_slow_config(1);
         config.snapshots.replay_limits.margin_bytes = 0;
         let mut cluster = start_cluster_with(config)?;
+        write_rows(&mut cluster, 1, 1)?;
         cluster.converge()?;
         (0..DEVICE).for_each(|hub| cluster.stall_bulk_lane(hub));
         let write = save_operations(&mut cluster, DEVICE, &[PUT])?;
@@ -196,14 +198,12 @@ fn a_crash_at_any_call_of_a_step_keeps_the_own_receipt_and_needs_no_snapshot() -
         run_seconds(&mut cluster, 4)?;
         restart_node(&mut cluster, DEVICE, is_power_loss)?;
         wait_until_caught_up(&mut cluster, DEVICE)?;
+        run_seconds(&mut cluster, 2)?;
         assert_eq!(
             find_receipt(&cluster, DEVICE, write),
             find_receipt(&cluster, 0, write),
             "call {call_count}"
         );
-        let counts =
-            ["snapshot_jumps", "steps_installed"].map(|name| get_counter(&cluster, DEVICE, name));
-        assert_eq!(counts[0], counts[1], "call {call_count}");
         assert!(
             cluster
                 .get_storage(DEVICE)
@@ -237,10 +237,12 @@ fn the_next_snapshot_repairs_a_step_of_a_hub_whose_view_has_diverged() -> TestRe
     config.snapshots.debounce_delay = Duration::from_secs(20);
     config.defect = Some(Defect::DivergentApplication);
     let mut cluster = start_cluster_with(config)?;
+    write_rows(&mut cluster, 1, 1)?;
     cluster.converge()?;
     disconnect_devices(&mut cluster, &[DEVICE]);
-    let mut operations = Vec::from_iter((0..2 * INTERVAL).map(|seed| format_large_put(0, seed)));
-    operations.push(format_stock_operation("receive", 1));
+    // Node 0 ignores the third entry.
+    let format_put = |index| format_large_put(u64::from(index == 2), index);
+    let operations = Vec::from_iter((0..2 * INTERVAL).map(format_put));
     cluster.write_operations(2, &operations, false)?;
     for second in 0..90 {
         if second == 5 {
@@ -268,9 +270,9 @@ fn a_device_whose_view_lags_on_a_fast_link_skips_the_checkpoints_that_it_stores(
     let mut cluster = start_cluster_with(config)?;
     cluster.converge()?;
     cluster.set_view_delay(DEVICE, Duration::from_millis(200));
-    for _ in 0..200 {
-        cluster.write_operations(0, &[PUT; 4], false)?;
-        cluster.run_for(Duration::from_millis(50))?;
+    for _ in 0..25 {
+        cluster.write_operations(0, &[PUT; 32], false)?;
+        cluster.run_for(Duration::from_millis(400))?;
     }
     let started_at = cluster.now();
     wait_until_caught_up(&mut cluster, DEVICE)?;

@@ -21,7 +21,7 @@ const MAX_WRITE_COUNT: usize = 48;
 pub fn check_step(input: &[u8]) {
     let (chain, keypair) = create_chain();
     let _ = chain.apply_difference(input);
-    let _ = ChangeList::default().decode(input, input.len() % 2 == 0);
+    let _ = ChangeList::default().decode(input, input.len().is_multiple_of(2));
     let Some((&[position, mode, frame_index, offset, mask], writes)) = input.split_first_chunk()
     else {
         return;
