@@ -17,6 +17,7 @@ directory and give it a line here. `scripts/check_links.py` checks that.
 - [Where the time goes in the truck merge](merge/where-the-time-goes.md): phases, tails and waits on one machine
 - [A camp gets entries or rows](merge/entries-or-rows.md): no pacing by downlinks, one encoding for all camps, and the last snapshot of a merge
 - [Credit, direct copies, and what counts as an outage](merge/overload.md): what ended the collapse
+- [Bulletins](merge/bulletins.md): a recall and a write's result overtake a camp's download
 - [Fair admission](merge/fair-admission.md): a fresh write overtakes a backlog
 - [Coded fan-out and backlog admission](merge/coded-fanout.md)
 - [The coded upload](merge/coded-upload.md)

@@ -37,6 +37,8 @@ const KEY_TIMEOUT_MS = 1000;
 
 /** From the last status response. @type {NodeState | undefined} */
 let currentNode;
+/** From the same response. @type {Status["reported_holds"]} */
+let reportedHolds = [];
 
 /** Returns whether another member has answered than before. @param {Status} status @param {number} requestedAt */
 export function recordStatus(status, requestedAt) {
@@ -44,7 +46,13 @@ export function recordStatus(status, requestedAt) {
   recordClocks(status, requestedAt);
   const isOtherMember = public_key !== currentNode?.public_key;
   currentNode = { public_key, run_id, name, length, rules_version };
+  reportedHolds = status.reported_holds;
   return isOtherMember;
+}
+
+/** Whether the view or a bulletin has a hold on the lot of `stock`. @param {{item: string, lot: string, held?: boolean}} stock */
+export function isHeld({ item, lot, held }) {
+  return Boolean(held) || reportedHolds.some((hold) => hold.item === item && hold.lot === lot);
 }
 
 export function getCurrentNode() {

@@ -4,7 +4,7 @@
 /** @import {CardLine} from "./history.js" */
 /** @import {PageRenderer} from "./pages.js" */
 import { getAllItems, getJson } from "./api.js";
-import { getCurrentNode } from "./attempts.js";
+import { getCurrentNode, isHeld } from "./attempts.js";
 import { formatEarliestUtcDate, formatUtcDate } from "./clock.js";
 import {
   addDetail,
@@ -59,6 +59,7 @@ async function listUsableLots(site, item) {
   const rows = await getAllItems("/v1/stock", { site, item });
   const shares = await listShares(rows);
   return rows
+    .filter((row) => !isHeld(row))
     .map((row) => ({
       ...row,
       expires_on: row.expires_on ?? "9999",
@@ -70,10 +71,7 @@ async function listUsableLots(site, item) {
         (findShare(row, shares)?.quantity ?? Math.max(row.quantity - row.reserved, 0)) -
         Math.max(row.reserved - row.quantity, 0),
     }))
-    .filter(
-      (row) =>
-        (row.quantity > 0 || (row.protected && !row.isInDoubt)) && !row.held && row.expires_on >= formatUtcDate(),
-    )
+    .filter((row) => (row.quantity > 0 || (row.protected && !row.isInDoubt)) && row.expires_on >= formatUtcDate())
     .sort((first, second) => first.expires_on.localeCompare(second.expires_on));
 }
 

@@ -4,6 +4,7 @@
 /** @import {Field} from "./fields.js" */
 import { createAcceptButton, createUnlistedAcceptButton } from "./accepting.js";
 import { getAllItems, getJson, MAX_PAGE_LIMIT } from "./api.js";
+import { isHeld } from "./attempts.js";
 import { formatEarliestUtcDate } from "./clock.js";
 import { findCountTime, listOperations, setShownRows } from "./counts.js";
 import { createCloseButton, describeDispatchAge } from "./deliveries.js";
@@ -90,7 +91,7 @@ function createStockFigure(latest, confirmed) {
   const warnings = [
     latest?.needs_recount && "needs a recount",
     latest?.early_receipt_count && "a receipt has no dispatch yet",
-    latest?.held && "on hold",
+    latest && isHeld(latest) && "on hold",
   ];
   const content = createElement("div", {}, figure, ...warnings.flatMap((text) => (text ? createWarning(text) : [])));
   return addDetail(content, latest?.needs_recount ? describeRecount(latest) : "");

@@ -18,6 +18,7 @@ import {
   stopFixture,
   switchConsole,
   waitForWrite,
+  waitUntil,
 } from "./support.js";
 
 /** @type {typeof device} */
@@ -29,7 +30,7 @@ beforeEach(async () => {
 afterEach(stopFixture);
 
 test("a lagging device shows a lost claim as decided, and lists a recall", async () => {
-  await openConsole([buildReceive(device.site, "rice", 5)]);
+  await openConsole([buildReceive(device.site, "rice", 5), { ...buildReceive(device.site, "oil", 5), lot: "A" }]);
   const buildPhoto = (/** @type {number} */ index) => ({
     type: "kv.put",
     key: `photo/${index}`,
@@ -43,7 +44,8 @@ test("a lagging device shows a lost claim as decided, and lists a recall", async
   ]);
   await page.locator("#notice", { hasText: 'set aside lot "A" of "oil"' }).waitFor();
   await page.locator("#connection", { hasText: "entries behind the hubs" }).waitFor();
-  await fillAndSave(findRow("rice"), "Issue", { quantity: "2" });
+  await findRow("oil").getByText("on hold").waitFor();
+  await fillAndSave(findRow("rice"), "Reserve", { quantity: "2" });
   await waitForWrite("decided");
   assert.match(await page.locator("#writes tbody tr").innerText(), /rejected/);
   await openTab("Lots");
@@ -51,6 +53,9 @@ test("a lagging device shows a lost claim as decided, and lists a recall", async
 });
 
 test("an admin sees which site has not received a recall", async () => {
+  await waitUntil(() =>
+    hub.runCommand(["fleet"]).items.some((/** @type {{site: string}} */ row) => row.site === otherDevice.site),
+  );
   isolateNodes(otherDevice);
   await openConsole([{ type: "lot.hold", hold: "recall", item: "oil", lot: "A" }]);
   await switchConsole(hub);

@@ -58,7 +58,19 @@ impl BulletinExchange {
 
     /// Asks for the decisions of `range`. Unless a client waits for them, the standing subscription may suffice.
     pub fn request_decisions(&mut self, context: &mut Context, range: LogRange, is_awaited: bool) {
-        self.subscriber.add_request(context, range, is_awaited);
+        (self.subscriber).add_request(context, &self.store, range, is_awaited);
+    }
+
+    pub fn describe_problem(&self) -> Option<String> {
+        self.store.has_void_bulletins.then(|| {
+            "the hubs have lost checkpoints that they had reported to this node, so earlier decisions and recalls may be \
+             void: read the receipts again, repeat missing recalls, and run `kumo storage acknowledge-loss`"
+                .to_owned()
+        })
+    }
+
+    pub fn acknowledge_loss(&mut self) {
+        self.store.has_void_bulletins = false;
     }
 
     /// Handles the message of a member on this node's chain.

@@ -115,7 +115,11 @@ impl Publisher {
         link: LinkId,
         subscription: &Subscription,
     ) {
-        let (now, count) = (context.env.now(), subscription.covered_count);
+        let (now, mut count) = (context.env.now(), subscription.covered_count);
+        // The subscriber's bulletins may be of a chain that the confirmers have lost.
+        if count > context.storage.checkpoint_count() {
+            count = count.min(subscription.checkpoint_count);
+        }
         let last_count = (self.restrictions.as_ref()).map_or(u64::MAX, |set| set.get_last_count());
         let state = self.links.entry(link).or_insert_with(|| LinkState {
             cursor: RestrictionCursor::new(count),

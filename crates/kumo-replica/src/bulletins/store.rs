@@ -73,6 +73,8 @@ pub(super) struct BulletinStore {
     covered_count: u64,
     /// When the next bulletin that the node does not need is dropped.
     expire_at: Option<Duration>,
+    /// Whether this run has dropped bulletins whose checkpoints the hubs have lost.
+    pub has_void_bulletins: bool,
 }
 
 impl BulletinStore {
@@ -242,6 +244,7 @@ impl BulletinStore {
             );
             ended_ids.extend(std::mem::take(&mut self.items).into_keys());
             (self.content, has_lost_restrictions) = (Bulletins::default(), true);
+            self.has_void_bulletins = true;
         }
         if self.items.is_empty() {
             self.content.decisions.clear();

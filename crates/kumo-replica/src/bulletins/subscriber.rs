@@ -91,20 +91,29 @@ impl Subscriber {
         self.unsent_ranges.push(LogRange { log, indexes });
     }
 
-    pub fn add_request(&mut self, context: &Context, mut range: LogRange, is_awaited: bool) {
-        let standing_range = self.standing_ranges.get(&range.log);
-        let is_standing = standing_range.is_some_and(|(start, length)| {
-            range.indexes.start >= length.saturating_sub(FRESH_ENTRY_COUNT).max(*start)
-        });
+    pub fn add_request(
+        &mut self,
+        context: &Context,
+        store: &BulletinStore,
+        mut range: LogRange,
+        is_awaited: bool,
+    ) {
         // Only a node that stores an entry can tell whether its branch is the confirmed one.
         let stored_length = context.storage.graph().get_stored_length(&range.log);
         range.indexes.end = range.indexes.end.min(stored_length);
-        if range.indexes.is_empty()
-            || (is_standing && !is_awaited)
-            || self.requests.contains(&range)
-        {
+        range.indexes.start = store.find_undecided_index(context, &range);
+        let is_standing = self
+            .standing_ranges
+            .get(&range.log)
+            .is_some_and(|(start, length)| {
+                range.indexes.start >= length.saturating_sub(FRESH_ENTRY_COUNT).max(*start)
+            });
+        let is_repeated = self.requests.contains(&range);
+        if range.indexes.is_empty() || (!is_awaited && (is_standing || is_repeated)) {
             return;
         }
+        // A waiting client's request is sent again, since the confirmer may have dropped it.
+        self.requests.retain(|request| *request != range);
         if self.requests.len() == MAX_RANGE_COUNT {
             self.requests.pop_front();
         }
@@ -152,7 +161,9 @@ impl Subscriber {
                 context.peers.send(*link, &message);
             }
         }
-        let Some(Source { link, epoch, .. }) = source.filter(|_| source == self.source && has_view)
+        let is_needed = has_view || !self.subscribed_links.is_empty();
+        let Some(Source { link, epoch, .. }) =
+            source.filter(|_| source == self.source && is_needed)
         else {
             return;
         };

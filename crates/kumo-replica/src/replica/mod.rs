@@ -403,6 +403,7 @@ impl Replica {
     pub fn get_status(&self) -> Status {
         let sources = StatusSources {
             context: &self.context,
+            bulletins: &self.bulletins,
             view: &self.view,
             budgets: &self.budgets,
             confirmation: &self.confirmation,

@@ -52,6 +52,7 @@ impl Replica {
                     &mut self.readiness,
                 )?;
                 self.import_notices.ignore_devices();
+                self.bulletins.acknowledge_loss();
                 if self
                     .loss_recovery
                     .describe_problem(&self.view, &self.readiness)

@@ -134,6 +134,7 @@ pub struct PeerStatus {
 /// The components that a status describes.
 pub(crate) struct StatusSources<'a> {
     pub context: &'a Context,
+    pub bulletins: &'a crate::bulletins::BulletinExchange,
     pub view: &'a ViewHandle,
     pub budgets: &'a crate::budget::Budgets,
     pub confirmation: &'a ConfirmationDriver,
@@ -245,6 +246,7 @@ impl StatusSources<'_> {
             && self.readiness.pending_loss
                 == Some(crate::local_log::pending_loss::LossKind::Damage);
         status.problems.extend(self.retired_logs.describe_problem());
+        status.problems.extend(self.bulletins.describe_problem());
         status.problems.extend(problem);
         status.problems.extend(self.list_chain_problems(storage));
         status.problems.extend(
