@@ -14,6 +14,7 @@ mod anchor_sequence;
 mod graph;
 mod log_tail;
 mod merge;
+mod partial_snapshot;
 pub mod recovery;
 pub mod reference;
 mod run_index;
@@ -34,6 +35,7 @@ pub use graph::{
     ProposalLimits, RunStatus, SpillPlan, WriterUsage,
 };
 pub use log_tail::{LogLengths, LogSlot};
+pub use partial_snapshot::NewEntries;
 pub use segment::{EntryLocation, SliceError, order_checkpoint, order_segment, verify_slices};
 pub use snapshot::TailSnapshot;
 pub use spilled_block::{BatchLoader, DEFAULT_BLOCK_CACHE_BYTES, PageReader};

@@ -414,8 +414,8 @@ impl TailSnapshot {
         if !self.anchors.serials().is_empty() {
             return;
         }
-        let (confirmed, active): (Vec<_>, Vec<_>) =
-            (self.iter_tails()).partition(|tail| tail.lengths.stored == tail.lengths.confirmed);
+        let (confirmed, active): (Vec<_>, Vec<_>) = (self.iter_tails())
+            .partition(|tail| tail.lengths.stored.max(tail.lengths.held) == tail.lengths.confirmed);
         // After a waiver, a confirmed entry may reference an unconfirmed one.
         let referrers = active.iter().flat_map(|tail| &tail.referrers);
         let referrers: HashSet<_> = referrers.map(|referrer| referrer.slot).collect();

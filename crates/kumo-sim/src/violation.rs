@@ -9,7 +9,7 @@ pub enum Property {
     StablePrefix,
     /// P3: a write is ordered after everything that its writer had seen.
     CausalOrder,
-    /// P4: a view is a function of the entries held.
+    /// P4: a view is a function of the entries that it shows, and hides none in an outage.
     IdenticalViews,
     /// P5: without a majority, writes are accepted and membership changes are refused.
     Availability,

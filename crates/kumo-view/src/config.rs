@@ -7,7 +7,7 @@ use kumo_store::{
     view_store::{MemoryViewStore, ViewStore},
 };
 
-/// Memory budgets, and the rebase strategy. No setting changes what a view contains.
+/// Memory budgets, and the rebase strategy. No setting changes the result of a view's entries.
 #[derive(Clone, Copy, Debug)]
 pub struct ViewConfig {
     /// Unconfirmed entries spill to disk once their records in memory exceed this size.
@@ -26,7 +26,8 @@ pub struct ViewConfig {
     pub step_entry_count: usize,
     /// The budgets are checked at the latest after entries of this size, or that read or write this much.
     pub execution_bytes: usize,
-    /// Work on fewer unconfirmed entries than this never waits for later input.
+    /// Work on fewer unconfirmed entries than this never waits for later input, and fewer new ones are no
+    /// [backlog](crate::BacklogFilter).
     pub min_deferred_entry_count: u64,
     /// How entries after a reordered position are applied again.
     pub rebase_strategy: RebaseStrategy,

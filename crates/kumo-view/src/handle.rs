@@ -16,9 +16,9 @@ use kumo_store::view_store::ViewStoreError;
 use parking_lot::{Condvar, Mutex, RwLock};
 
 use crate::{
-    Application, CheckpointObserver, CheckpointSource, ConfirmedCapture, ConfirmedOutcome, Event,
-    EventPage, ReplicationState, Revocation, SnapshotImport, SnapshotPart, StepImport, ViewChanges,
-    ViewError, ViewKind, ViewReader, WriteGuard,
+    Application, BacklogFilter, CheckpointObserver, CheckpointSource, ConfirmedCapture,
+    ConfirmedOutcome, Event, EventPage, ReplicationState, Revocation, SnapshotImport, SnapshotPart,
+    StepImport, ViewChanges, ViewError, ViewKind, ViewReader, WriteGuard,
     displacement::DisplacedRange,
     execution::OrderedBatch,
     history::LoadedCheckpoint,
@@ -53,6 +53,8 @@ pub struct ViewStatus {
     pub is_overlay_full: bool,
     /// Whether unconfirmed entries are spilled to disk.
     pub is_spilled: bool,
+    /// The held entries that the view omits because of its [`BacklogFilter`].
+    pub hidden_entry_count: u64,
     /// Whether a deep reorder is waiting for more late entries.
     pub is_reorder_deferred: bool,
     /// Whether the history that the view needs is pruned, so that only a snapshot can advance it.
@@ -86,8 +88,9 @@ pub(crate) enum Command {
 pub(crate) struct Inbox {
     /// The newest target, until the worker takes all of it. It includes every local write so far.
     pub target: Option<TailSnapshot>,
-    /// Whether the worker has looked at `target`, and deferred its new unconfirmed entries.
+    /// Whether the worker has looked at `target`, and omitted a backlog of it.
     pub is_target_seen: bool,
+    pub backlog_filter: Option<BacklogFilter>,
     pub replication: ReplicationState,
     pub commands: VecDeque<Command>,
     /// See [`ViewHandle::set_snapshot_count`].
@@ -390,11 +393,20 @@ impl ViewHandle {
         Some(self.shared.get_published()?.get_log_length(log))
     }
 
-    /// Says which checkpoints to expect. While there are any, large work on unconfirmed entries waits briefly,
+    /// Says which checkpoints to expect. While there are any, a large reorder of unconfirmed entries waits briefly,
     /// so that most entries are executed only once.
     pub fn set_replication_state(&self, state: ReplicationState) {
         if self.shared.inbox.lock().replication != state {
             self.shared.signal_worker(|inbox| inbox.replication = state);
+        }
+    }
+
+    /// Says which backlogs the view omits until they are confirmed. With `None`, it shows every entry of its target.
+    pub fn set_backlog_filter(&self, filter: Option<BacklogFilter>) {
+        if self.shared.inbox.lock().backlog_filter != filter {
+            self.shared.signal_worker(|inbox| {
+                (inbox.backlog_filter, inbox.is_target_seen) = (filter, false);
+            });
         }
     }
 

@@ -86,7 +86,7 @@ pub use snapshot::{
     RowChunkBuilder, RowSink, RowSource, SnapshotImport, SnapshotPart, StepImport, ViewChanges,
 };
 pub use store_job::StoreJob;
-pub use worker::{LoadJob, ReplicationState, Step, ViewWorker, open_view};
+pub use worker::{BacklogFilter, LoadJob, ReplicationState, Step, ViewWorker, open_view};
 pub use write::{Evaluation, WriteGuard};
 
 #[cfg(feature = "fuzzing")]

@@ -1,6 +1,7 @@
 //! This node's own logs, and what it concludes from its disk at a start.
 
 pub(crate) mod abandoned_checkpoints;
+pub(crate) mod backlog_visibility;
 pub(crate) mod displaced_entries;
 mod entry_builder;
 pub(crate) mod entry_restoration;

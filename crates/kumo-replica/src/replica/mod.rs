@@ -35,6 +35,7 @@ use crate::{
     fleet::{FleetMonitor, MemberProfile, links::LinkMonitor, stall_report::StallMonitor},
     local_log::{
         abandoned_checkpoints::Reattachment,
+        backlog_visibility::BacklogVisibility,
         displaced_entries::{publish_detached_entries, publish_displacements},
         hub_reads::ReadGate,
         idempotency::reload::KeyReload,
@@ -70,6 +71,7 @@ pub struct Replica {
     is_observer: bool,
 
     anchoring: Anchoring,
+    backlog_visibility: BacklogVisibility,
     application_queries: ApplicationQueries,
     bulletins: BulletinExchange,
     budgets: Budgets,
@@ -127,6 +129,7 @@ impl Replica {
             ),
             anchoring: Anchoring::new(time.monotonic),
             bulletins: BulletinExchange::new(view.clone()),
+            backlog_visibility: BacklogVisibility::default(),
             confirmation: ConfirmationDriver::new(
                 marker,
                 disk.has_lost_data,
@@ -386,6 +389,11 @@ impl Replica {
     /// Whether this node refuses writes until it has heard from a peer, a bundle or the operator, or has given up on that.
     pub fn needs_catch_up(&self) -> bool {
         self.readiness.needs_catch_up()
+    }
+
+    /// Whether this node had a route to a confirmer majority at its last [`advance`](Self::advance).
+    pub fn has_quorum(&self) -> bool {
+        self.context.peers.local_status().quorum_distance.is_some()
     }
 
     /// Whether this node's new writes wait for data that its disk lost, or for a forked log to be closed.

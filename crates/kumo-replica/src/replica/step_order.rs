@@ -22,6 +22,7 @@ pub(crate) enum Step {
     UpdateReadiness,
     RequestSteps,
     UpdateLinks,
+    UpdateBacklogFilter,
     CompareChains,
     SendMemberUpdates,
     ExchangeQuorumReports,
@@ -76,6 +77,7 @@ pub(crate) const STEP_ORDER: &[Step] = &[
     // The request precedes the first status, to which a confirmer may answer with a snapshot.
     Step::RequestSteps,
     Step::UpdateLinks,
+    Step::UpdateBacklogFilter,
     Step::CompareChains,
     Step::SendMemberUpdates,
     Step::ExchangeQuorumReports,

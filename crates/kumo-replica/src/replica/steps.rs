@@ -6,9 +6,12 @@ use kumo_sync::budget::Demand;
 
 use super::Replica;
 use crate::{
-    budget::has_blocking_rows, confirmation::protocol_raise::request_protocol_raise,
-    fleet::links::request_genesis, local_log::startup::advance_readiness,
-    replica::step_order::Step, replication::missing_logs::EntrySources,
+    budget::has_blocking_rows,
+    confirmation::protocol_raise::request_protocol_raise,
+    fleet::links::request_genesis,
+    local_log::{backlog_visibility::QuorumState, startup::advance_readiness},
+    replica::step_order::Step,
+    replication::missing_logs::EntrySources,
 };
 
 impl Replica {
@@ -176,6 +179,20 @@ impl Replica {
                 self.replicator.subscriptions(),
                 &self.readiness,
             ),
+            Step::UpdateBacklogFilter => {
+                let state = match context.peers.local_status().quorum_distance {
+                    Some(_) => QuorumState::Present,
+                    None if !context.storage.is_confirmer(&context.env.key()) => {
+                        QuorumState::NoRoute
+                    }
+                    None if self.anchoring.is_quorum_expected(&mut context.env) => {
+                        QuorumState::Paused
+                    }
+                    None => QuorumState::Outage,
+                };
+                let filter = (self.backlog_visibility).update_filter(state, &mut context.env);
+                self.view.set_backlog_filter(filter)
+            }
             Step::CompareChains => self.divergence.advance(context, &self.view),
             Step::SendMemberUpdates => self
                 .member_updates

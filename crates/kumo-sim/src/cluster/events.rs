@@ -164,7 +164,7 @@ impl Cluster {
                 self.run_on_core(node, |replica| replica.handle(time, input));
                 // Otherwise further inputs may arrive first, as in a burst.
                 if self.random.random_bool(0.8) {
-                    self.run_on_core(node, |replica| replica.advance(time));
+                    self.advance_replica(node, time);
                 }
             }
             ProcessEvent::ResumeCore => return self.resume_core(node),
@@ -174,7 +174,7 @@ impl Cluster {
                 if process.advance_at.take_if(|at| *at <= self.now).is_none() {
                     return Ok(());
                 }
-                self.run_on_core(node, |replica| replica.advance(time));
+                self.advance_replica(node, time);
                 let process = self.get_process(node);
                 let is_spinning = process.replica.next_deadline() <= time.monotonic;
                 process.spin_count = if is_spinning {
@@ -193,6 +193,7 @@ impl Cluster {
                     return Ok(());
                 }
                 let step = self.step_view(node, time.monotonic);
+                self.check_hidden_entries(node, step)?;
                 return self.finish_step(node, step);
             }
             ProcessEvent::RunSync(job) => {
@@ -207,6 +208,12 @@ impl Cluster {
             }
         }
         self.finish_step(node, Step::Busy)
+    }
+
+    pub(super) fn advance_replica(&mut self, node: NodeId, time: kumo_replica::Time) {
+        self.run_on_core(node, |replica| replica.advance(time));
+        let process = self.get_process(node);
+        (process.quorum_history).record_advance(time.monotonic, process.replica.has_quorum());
     }
 
     /// Checks the node, carries out its outputs, and schedules its replica and its view worker.

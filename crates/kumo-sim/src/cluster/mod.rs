@@ -8,6 +8,7 @@ mod convergence;
 mod damage;
 mod dialing;
 mod events;
+mod hidden_entries;
 mod late_retries;
 mod lifecycle;
 mod lost_entries;

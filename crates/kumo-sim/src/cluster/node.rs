@@ -109,6 +109,7 @@ pub(crate) struct Process {
     pub view_step_at: Option<Duration>,
     /// The number of times in a row that the replica or the worker asked to run again at once.
     pub spin_count: u32,
+    pub quorum_history: super::hidden_entries::QuorumHistory,
     pub checked_checkpoint_count: Option<u64>,
     pub requests: BTreeMap<RequestId, PendingRequest>,
 }
@@ -264,6 +265,7 @@ impl Node {
             advance_at: None,
             view_step_at: None,
             spin_count: 0,
+            quorum_history: Default::default(),
             checked_checkpoint_count: None,
             requests: BTreeMap::new(),
         })

@@ -18,6 +18,7 @@ mod fleet_status;
 mod floods;
 mod full_disk;
 mod grants;
+mod hidden_backlogs;
 mod history_compaction;
 mod history_repair;
 mod hub_changes;

@@ -4,8 +4,8 @@
 //! rest of the tail, adds the local writes made meanwhile, and publishes. Targets that arrive during a
 //! round are coalesced into the next one, and a target with many checkpoints takes several rounds.
 
-mod bulk_progress;
 mod confirm;
+mod hidden_backlogs;
 mod maintenance;
 mod memory_limit;
 mod read_ahead;
@@ -19,8 +19,11 @@ use std::{sync::Arc, time::Duration};
 use kumo_order::{OrderTracker, TailSnapshot};
 use kumo_store::view_store::ViewStoreError;
 
-use self::{maintenance::Maintenance, read_ahead::ReadAhead, scheduler::ViewScheduler};
-pub use self::{read_ahead::LoadJob, scheduler::ReplicationState};
+pub use self::{hidden_backlogs::BacklogFilter, read_ahead::LoadJob, scheduler::ReplicationState};
+use self::{
+    hidden_backlogs::HiddenBacklogs, maintenance::Maintenance, read_ahead::ReadAhead,
+    scheduler::ViewScheduler,
+};
 use crate::{
     Application, CheckpointSource, StoreJob, ViewConfig, ViewError, ViewHandle, ViewStatus,
     ViewStores,
@@ -61,7 +64,7 @@ pub fn open_view(
         max_unrecorded_count: (config.overlay_bytes / UNRECORDED_ENTRY_BYTES) as u64,
         round: None,
         merge_work: ExecutionWork::default(),
-        new_entries_deadline: None,
+        hidden_backlogs: HiddenBacklogs::default(),
         retry_deadline: None,
         scheduler: ViewScheduler::new(),
         maintenance: Maintenance::default(),
@@ -134,8 +137,7 @@ pub struct ViewWorker {
     round: Option<Round>,
     /// The work on unconfirmed entries since the last publication of a whole target.
     merge_work: ExecutionWork,
-    /// When the unconfirmed entries that the view does not have yet stop waiting for their checkpoints.
-    new_entries_deadline: Option<Duration>,
+    hidden_backlogs: HiddenBacklogs,
     retry_deadline: Option<Duration>,
     scheduler: ViewScheduler,
     maintenance: Maintenance,
@@ -186,13 +188,13 @@ impl ViewWorker {
                     deadline: Some(deadline),
                 });
             }
-            Some(_) => self.take_target(now),
-            None if self.needs_target(now) => self.take_target(now),
+            Some(_) => self.take_target(),
+            None if self.needs_target(now) => self.take_target(),
             None => {}
         }
         self.retry_deadline = None;
         match self.round.as_ref().map(|round| round.phase) {
-            None => self.run_maintenance(now, self.new_entries_deadline),
+            None => self.run_maintenance(now, None),
             Some(_) if self.is_at_memory_limit() => self.wait_for_disk_space(now),
             Some(Phase::Confirm) => self.advance_confirmed(now),
             Some(Phase::Deferred(_)) => self.check_deferral(now),

@@ -1,20 +1,13 @@
 //! Decides when the worker executes a large number of unconfirmed entries.
 //!
 //! Checkpoints and small changes never wait. Large work on the tail waits while later input is likely to make it
-//! obsolete, but a change is published within 1 s, or 4 times the cost of the work. Only new entries wait longer, while
-//! there is [`BulkProgress`]. See `journal/views/view-scheduler.md`.
+//! obsolete, but a change is published within 1 s, or 4 times the cost of the work.
+//! See `journal/views/view-scheduler.md`.
 
-use std::{collections::VecDeque, time::Duration};
-
-use kumo_log::Head;
-use kumo_order::TailSnapshot;
-
-use super::bulk_progress::BulkProgress;
+use std::time::Duration;
 
 /// The limit on the age of a change: the round in progress, the delay and cheap work. The rest of 1 s is slack.
 const PUBLICATION_TIMEOUT: Duration = Duration::from_millis(750);
-/// The limit on the age of a new entry while checkpoints confirm others. The rest of 30 s is slack.
-const BULK_PUBLICATION_TIMEOUT: Duration = Duration::from_secs(25);
 /// Expensive work waits for this multiple of its cost.
 const DELAY_PER_COST: u32 = 2;
 /// Repeated reorders pause for this multiple of their cost, as far as [`compute_max_delay`] allows.
@@ -42,12 +35,6 @@ pub(super) struct TailWork {
     pub has_records: bool,
 }
 
-/// Unconfirmed entries that wait for their checkpoints: `heads` and their dependencies.
-struct Arrival {
-    time: Duration,
-    heads: Vec<Head>,
-}
-
 struct Measurement {
     work: TailWork,
     started_at: Duration,
@@ -55,9 +42,6 @@ struct Measurement {
 }
 
 pub(super) struct ViewScheduler {
-    /// Oldest first.
-    arrivals: VecDeque<Arrival>,
-    bulk_progress: BulkProgress,
     /// The arrival of the oldest change that the current round has and the published view lacks.
     unpublished_since: Option<Duration>,
     /// The end of the pause that earlier work requires.
@@ -72,8 +56,6 @@ pub(super) struct ViewScheduler {
 impl ViewScheduler {
     pub fn new() -> Self {
         Self {
-            arrivals: VecDeque::new(),
-            bulk_progress: BulkProgress::default(),
             unpublished_since: None,
             pause_end: Duration::ZERO,
             new_entry_count: 0,
@@ -99,52 +81,12 @@ impl ViewScheduler {
         self.pause_end = (pause_start + cost * PAUSE_PER_COST).min(now + compute_max_delay(cost));
     }
 
-    /// Returns when `entry_count` new entries, up to `heads`, stop waiting for their checkpoints. `is_applied`
-    /// says whether a head of an earlier call has been confirmed or executed since.
-    pub fn schedule_new_entries(
-        &mut self,
-        now: Duration,
-        entry_count: u64,
-        heads: Vec<Head>,
-        is_applied: impl Fn(Head) -> bool,
-    ) -> Duration {
-        let is_done = |arrival: &mut Arrival| arrival.heads.iter().all(|&head| is_applied(head));
-        while self.arrivals.pop_front_if(is_done).is_some() {}
-        if self.arrivals.back().is_none_or(|last| last.heads != heads) {
-            self.arrivals.push_back(Arrival { time: now, heads });
-        }
-        let work = TailWork {
-            entry_count,
-            has_records: false,
-        };
-        self.arrivals[0].time + compute_max_delay(self.estimate_cost(work))
-    }
-
-    /// Returns until when the entries of the last [`Self::schedule_new_entries`] wait because checkpoints are
-    /// confirming a tail of at least `min_entry_count` entries.
-    pub fn schedule_bulk_entries(
-        &mut self,
-        now: Duration,
-        target: &TailSnapshot,
-        min_entry_count: u64,
-    ) -> Duration {
-        let deadline = (self.bulk_progress).record_target(now, target, min_entry_count);
-        deadline.min(self.arrivals[0].time + BULK_PUBLICATION_TIMEOUT)
-    }
-
     pub fn new_entry_count(&self) -> u64 {
         self.new_entry_count
     }
 
     pub fn set_new_entry_count(&mut self, entry_count: u64) {
         self.new_entry_count = entry_count;
-    }
-
-    /// Records that the current round includes every entry that waited for its checkpoint.
-    pub fn record_full_target(&mut self) {
-        self.bulk_progress = BulkProgress::default();
-        let oldest = self.arrivals.drain(..).next().map(|arrival| arrival.time);
-        self.unpublished_since = self.unpublished_since.into_iter().chain(oldest).min();
     }
 
     /// Returns when to start `work`, which applies published entries again.
@@ -256,18 +198,5 @@ mod tests {
         let mut scheduler = ViewScheduler::new();
         let now = run_reorder(&mut scheduler, SECOND, 3600 * SECOND, Confirming);
         assert!(scheduler.schedule_reorder(now, WORK, Confirming) < now + SECOND);
-    }
-
-    #[test]
-    fn the_deadline_of_new_entries_follows_the_oldest_that_still_waits() {
-        let (mut scheduler, log) = (ViewScheduler::new(), kumo_log::LogId([1; 16]));
-        let mut find_deadline = |now, length, applied_length| {
-            let is_applied = |head: Head| head.length <= applied_length;
-            scheduler.schedule_new_entries(now, 0, vec![Head { log, length }], is_applied)
-        };
-        assert_eq!(find_deadline(Duration::ZERO, 10, 0), PUBLICATION_TIMEOUT);
-        assert_eq!(find_deadline(SECOND / 4, 20, 9), PUBLICATION_TIMEOUT);
-        let expected = SECOND / 4 + PUBLICATION_TIMEOUT;
-        assert_eq!(find_deadline(SECOND / 2, 30, 10), expected);
     }
 }

@@ -8,9 +8,6 @@ use super::{Phase, ReplicationState, Round, ViewWorker};
 
 /// One round confirms the entries of at most this many steps, or one checkpoint.
 const MAX_ROUND_STEPS: u64 = 2;
-/// A tail of this multiple of [`min_deferred_entry_count`](crate::ViewConfig::min_deferred_entry_count) waits for as
-/// long as checkpoints confirm it quickly.
-const MIN_BULK_RATIO: u64 = 32;
 
 impl ViewWorker {
     /// Whether to take the newest target now. While a reorder waits, new checkpoints are applied at once, but
@@ -49,15 +46,13 @@ impl ViewWorker {
         })
     }
 
-    /// Starts a round if there is a new target, or if deferred entries are due.
-    pub(super) fn take_target(&mut self, now: Duration) {
+    /// Starts a round if there is a new target, or if hidden entries are to be shown.
+    pub(super) fn take_target(&mut self) {
         let mut inbox = self.shared.inbox.lock();
-        let expects_checkpoints = inbox.replication != ReplicationState::NoQuorum;
-        if !expects_checkpoints {
+        if inbox.replication == ReplicationState::NoQuorum {
             self.overlay.expect_other_order();
         }
-        let is_waiting = self.new_entries_deadline.is_some_and(|time| now < time);
-        if inbox.is_target_seen && is_waiting && expects_checkpoints {
+        if inbox.is_target_seen && self.status.hidden_entry_count > 0 {
             return;
         }
         let Some(target) = inbox.target.clone() else {
@@ -66,9 +61,9 @@ impl ViewWorker {
         inbox.is_target_seen = true;
         self.sync_number = inbox.sync_number;
         let published = self.shared.get_published();
+        let filter = inbox.backlog_filter;
         drop(inbox);
 
-        self.new_entries_deadline = None;
         let local_write_count = published.as_ref().map_or(0, |view| view.local_writes.len());
         let base = published.as_ref().map(|view| match &self.round {
             Some(round) => (&round.target, round.local_write_count),
@@ -77,28 +72,24 @@ impl ViewWorker {
         if let Some((base, local_write_count)) = base
             && let Some(partial) = self.limit_checkpoints(base, &target)
         {
+            self.shared.inbox.lock().is_target_seen = false;
             self.round = Some(Round::new(partial, local_write_count));
             return;
         }
-        if let Some((base, local_write_count)) = base.filter(|_| expects_checkpoints)
-            && let Some((partial, new_count)) =
-                omit_new_entries(base, &target, self.config.min_deferred_entry_count)
+        let min_entry_count = self.config.min_deferred_entry_count;
+        if let Some((base, local_write_count)) = base
+            && let Some(shown) =
+                (self.hidden_backlogs).select_shown(filter, (base, &target), min_entry_count)
         {
-            let (heads, is_applied) = (target.compute_heads(None), |head| partial.is_held(head));
-            let scheduler = &mut self.scheduler;
-            let min_bulk_count = MIN_BULK_RATIO * self.config.min_deferred_entry_count;
-            let deadline = scheduler
-                .schedule_new_entries(now, new_count, heads, is_applied)
-                .max(scheduler.schedule_bulk_entries(now, &target, min_bulk_count));
-            if now < deadline {
-                self.new_entries_deadline = Some(deadline);
-                if base.chain().checkpoint_count() != partial.chain().checkpoint_count() {
-                    self.round = Some(Round::new(partial, local_write_count));
-                }
-                return;
+            self.status.hidden_entry_count = shown.hidden_count;
+            let get_counts =
+                |tail: &TailSnapshot| (tail.chain().checkpoint_count(), tail.count_entries());
+            if get_counts(base) != get_counts(&shown.snapshot) {
+                self.round = Some(Round::new(shown.snapshot, local_write_count));
             }
+            return;
         }
-        self.scheduler.record_full_target();
+        self.status.hidden_entry_count = 0;
         let mut inbox = self.shared.inbox.lock();
         if std::mem::take(&mut inbox.is_target_seen) {
             inbox.target = None;
@@ -129,20 +120,4 @@ impl ViewWorker {
         let chain = history.load_chain(checkpoint_count).ok()?;
         base.with_checkpoints(&chain, target)
     }
-}
-
-/// Returns the entries of `base` with the checkpoints of `target`, and the number of other entries in `target`,
-/// if that is at least `min_count`.
-fn omit_new_entries(
-    base: &TailSnapshot,
-    target: &TailSnapshot,
-    min_count: u64,
-) -> Option<(TailSnapshot, u64)> {
-    let (length, confirmed_length) = (target.count_entries(), target.chain().confirmed_length());
-    if length < confirmed_length + min_count || length < base.count_entries() + min_count {
-        return None;
-    }
-    let partial = base.with_checkpoints(target.chain(), target)?;
-    let new_count = length.saturating_sub(partial.count_entries());
-    (new_count >= min_count).then_some((partial, new_count))
 }

@@ -243,7 +243,7 @@ fn a_fast_forward_is_published_at_once_with_the_earlier_tail_and_without_new_bac
     let view = world.read(ViewKind::Latest);
     assert_eq!((view.confirmed_length(), view.length()), (10, 2010));
 
-    world.now += std::time::Duration::from_secs(1);
+    world.set_quorum(false);
     world.run_until_idle();
     assert_eq!(world.read(ViewKind::Latest).length(), 5010);
 }
@@ -277,6 +277,7 @@ fn a_fast_forward_reports_that_every_unconfirmed_entry_may_have_changed() {
 
         world.append_operations(2, 0, &[[ADD, 2, 1]; 2000]);
         world.set_quorum(has_quorum);
+        world.handle.set_backlog_filter(None);
         world.now += Duration::from_secs(1);
         world.set_target();
         while world.read(ViewKind::Latest).length() < 2000 {

@@ -7,7 +7,7 @@ use kumo_view::{ReplicationState, ViewConfig, ViewKind, ViewStatus};
 use crate::{
     application::ADD,
     check::check_converged,
-    world::{FAR, NEAR, World},
+    world::{FAR, LOCAL_MEMBER, NEAR, World, create_backlog_filter},
 };
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -25,6 +25,7 @@ fn create_world(entry_count: usize, state: ReplicationState) -> World {
     });
     world.append_operations(2, 0, &vec![[ADD, 1, 1]; entry_count]);
     world.run_until_published();
+    world.set_quorum(state != ReplicationState::NoQuorum);
     world.handle.set_replication_state(state);
     world
 }
@@ -74,9 +75,10 @@ fn a_device_that_uploads_a_backlog_shows_each_checkpoint_within_a_second() {
 }
 
 #[test]
-fn a_large_batch_is_shown_within_a_second_even_while_others_are_confirmed() {
+fn without_a_filter_a_large_batch_is_shown_within_a_second_even_while_others_are_confirmed() {
     for state in STATES {
         let mut world = create_world(1, state);
+        world.handle.set_backlog_filter(None);
         world.append_operations(4, 0, &[[ADD, 2, 1]; 20_000]);
         for _ in 0..5 {
             world.confirm_entries(NEAR, 2000);
@@ -131,17 +133,23 @@ fn a_window_that_takes_seconds_to_confirm_is_executed_once() {
 }
 
 #[test]
-fn a_window_is_shown_within_two_seconds_once_its_confirmation_is_slow() {
+fn a_window_stays_hidden_however_slow_its_confirmation_is() {
     for confirmed_count in [0, 100] {
         let mut world = create_bulk_merge();
         world.confirm_entries(NEAR, 6000);
         for _ in 0..10 {
-            run_for(&mut world, SECOND / 5);
+            run_for(&mut world, 60 * SECOND);
+            let (status, length) = (world.handle.get_status(), world.chain().confirmed_length());
+            assert_eq!(world.read(ViewKind::Latest).length(), length);
+            assert_eq!(
+                (status.entries_applied, status.hidden_entry_count),
+                (length, 40_001 - length)
+            );
             if confirmed_count > 0 {
                 world.confirm_entries(NEAR, confirmed_count);
             }
         }
-        assert_eq!(world.read(ViewKind::Latest).length(), 40_001);
+        check_converged(&mut world);
     }
 }
 
@@ -156,29 +164,88 @@ fn a_window_is_shown_at_once_without_a_quorum() {
 }
 
 #[test]
-fn a_backlog_is_shown_within_a_second_while_only_other_entries_are_confirmed() {
+fn fresh_writes_are_shown_beside_a_hidden_backlog_unless_they_depend_on_it() {
     let mut world = create_bulk_merge();
-    for _ in 0..3 {
-        world.append_operations(3, 0, &[[ADD, 1, 1]; 10_000]);
-        world.confirm_entries(FAR, 10_000);
-        run_for(&mut world, SECOND / 4);
-    }
-    assert_eq!(world.read(ViewKind::Latest).length(), 70_001);
+    let independent_ids = [3, 5].map(|member| world.append_operations(member, 0, &[[ADD, 1, 1]]));
+    world.deliver_runs(NEAR, usize::MAX);
+    let dependent_id = world.append_operations(2, 0, &[[ADD, 1, 1]]);
+    run_for(&mut world, Duration::ZERO);
+    let reader = world.read(ViewKind::Latest);
+    let is_shown = |id| reader.get_receipt(id).unwrap().is_some();
+    assert_eq!(independent_ids.map(is_shown), [true; 2]);
+    assert!(!is_shown(dependent_id));
+    assert_eq!(reader.length(), 3);
+
+    // The local write is confirmed on the side that lacks the backlog, so it does not depend on that.
+    let (id, _) = world.write_locally(0, &[[ADD, 3, 1]]).unwrap();
+    let run = world.graphs[NEAR].load_run(id).unwrap().unwrap();
+    world.insert_runs(FAR, vec![run]);
+    world.confirm_entries(FAR, 10);
+    run_for(&mut world, Duration::ZERO);
+    let reader = world.read(ViewKind::Latest);
+    assert_eq!((reader.confirmed_length(), reader.length()), (4, 4));
+    check_converged(&mut world);
 }
 
 #[test]
-fn an_entry_that_a_bulk_merge_never_confirms_is_shown_within_thirty_seconds() {
-    let mut world = create_bulk_merge();
-    // The other side lacks this entry, and confirms its own entries, which this side holds first.
-    let id = world.append_operations(2, 0, &[[ADD, 3, 1]]);
-    for index in 0..30 {
-        world.append_operations(3, 0, &[[ADD, 1, 1]; 7000]);
-        world.deliver_runs(NEAR, 1);
-        run_for(&mut world, SECOND / 100);
-        world.confirm_entries(FAR, if index == 0 { 6500 } else { 7000 });
-        run_for(&mut world, SECOND / 100 * 99);
+fn a_backlog_of_many_short_logs_or_of_large_entries_is_hidden() {
+    let mut world = create_world(1, ReplicationState::Confirming);
+    let large_operation = [&[ADD, 1, 1][..], &[0; 60_000]].concat();
+    world.append_operations(4, 0, &[&large_operation; 5]);
+    run_for(&mut world, SECOND);
+    assert_eq!(world.read(ViewKind::Latest).length(), 1);
+    world.confirm_everything();
+
+    for member in [1, 3, 5, 7, 0, 2] {
+        world.append_operations(member, 0, &[[ADD, 1, 1]; 250]);
     }
-    assert!(world.get_outcome(id).is_applied());
+    world.deliver_runs(NEAR, usize::MAX);
+    for _ in 0..3 {
+        run_for(&mut world, SECOND);
+        assert!(world.read(ViewKind::Latest).length() < 6 + 1024);
+        // This keeps the hidden entries above the size of a backlog.
+        world.append_operations(4, 0, &[[ADD, 1, 1]; 1000]);
+    }
+}
+
+#[test]
+fn a_backlog_that_was_shown_is_never_hidden_again() {
+    let mut world = create_bulk_merge();
+    world.set_quorum(false);
+    run_for(&mut world, SECOND);
+    world.set_quorum(true);
+    world.append_operations(4, 0, &[[ADD, 2, 1]; 5000]);
+    world.confirm_entries(NEAR, 6000);
+    run_for(&mut world, SECOND);
+    assert_eq!(world.read(ViewKind::Latest).length(), 40_001);
+
+    world.restart_view(|_| {});
+    world.set_quorum(true);
+    run_for(&mut world, SECOND);
+    assert_eq!(world.read(ViewKind::Latest).length(), 45_001);
+}
+
+#[test]
+fn an_own_entry_shows_the_backlog_that_it_depends_on() {
+    let mut world = create_bulk_merge();
+    world.append_operations(LOCAL_MEMBER, 0, &[[ADD, 1, 1]]);
+    run_for(&mut world, SECOND);
+    assert_eq!(world.read(ViewKind::Latest).length(), 40_002);
+}
+
+#[test]
+fn during_a_gap_only_an_older_backlog_stays_hidden_and_only_until_an_anchor() {
+    for (max_timestamp_ms, has_anchor, expected_length) in
+        [(1, false, 1), (0, false, 40_001), (1, true, 40_002)]
+    {
+        let mut world = create_bulk_merge();
+        (world.handle).set_backlog_filter(Some(create_backlog_filter(Some(max_timestamp_ms))));
+        if has_anchor {
+            world.append_anchor(NEAR, 0);
+        }
+        run_for(&mut world, SECOND);
+        assert_eq!(world.read(ViewKind::Latest).length(), expected_length);
+    }
 }
 
 #[test]

@@ -99,6 +99,13 @@ pub fn create_keypair(member: usize) -> Keypair {
     Keypair::from_seed([member as u8 + 1; 32])
 }
 
+pub fn create_backlog_filter(max_timestamp_ms: Option<i64>) -> kumo_view::BacklogFilter {
+    kumo_view::BacklogFilter {
+        own_key: create_keypair(LOCAL_MEMBER).public_key(),
+        max_timestamp_ms,
+    }
+}
+
 pub fn describe_member(member: usize, roles: &[Role]) -> Member {
     Member {
         name: format!("member-{member}"),
@@ -223,6 +230,7 @@ impl World {
             true => kumo_view::ReplicationState::Confirming,
             false => kumo_view::ReplicationState::NoQuorum,
         });
+        (self.handle).set_backlog_filter(has_quorum.then(|| create_backlog_filter(None)));
     }
 
     pub fn set_target(&self) {

@@ -1,0 +1,108 @@
+//! Omits other nodes' backlogs from the view's target until they are confirmed.
+//!
+//! A write follows everything that its node has shown, so it would otherwise wait for the upload of a backlog that its node
+//! only relays. A hub would execute each entry again after every checkpoint. See `journal/merge/hidden-backlogs.md`.
+
+use std::collections::BTreeMap;
+
+use kumo_log::{LogId, PublicKey};
+use kumo_order::{NewEntries, TailSnapshot};
+
+/// This many entry bytes count as one entry, so that large values form a backlog too.
+const BYTES_PER_ENTRY: u64 = 256;
+/// A log's fresh writes are at most the size of a backlog divided by this.
+const FRESH_SIZE_DIVISOR: u64 = 4;
+
+/// Which backlogs a view omits while they are unconfirmed. It never omits an entry that it has shown.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct BacklogFilter {
+    /// The entries of this key are always shown, with their dependencies.
+    pub own_key: PublicKey,
+    /// Set during a short loss of the quorum. Backlogs then stay hidden only if one has an earlier timestamp than this, and if
+    /// no hub has written an anchor.
+    pub max_timestamp_ms: Option<i64>,
+}
+
+/// The part of a target that is shown.
+pub(super) struct ShownTarget {
+    pub snapshot: TailSnapshot,
+    /// The held entries that `snapshot` omits. There is at least one.
+    pub hidden_count: u64,
+}
+
+#[derive(Default)]
+pub(super) struct HiddenBacklogs {
+    /// Each log is hidden until it is confirmed up to this length, so that no small rest counts as fresh writes.
+    ends: BTreeMap<LogId, u64>,
+}
+
+impl HiddenBacklogs {
+    /// Returns `base` with the checkpoints and the fresh writes of `target`, or `None` if all of `target` is to be shown.
+    /// `base` has everything that was shown. New entries form a backlog from `min_entry_count` on.
+    pub fn select_shown(
+        &mut self,
+        filter: Option<BacklogFilter>,
+        (base, target): (&TailSnapshot, &TailSnapshot),
+        min_entry_count: u64,
+    ) -> Option<ShownTarget> {
+        let ends = std::mem::take(&mut self.ends);
+        let filter = filter.filter(|_| !target.has_staged_writes())?;
+        let (own, foreign): (Vec<_>, Vec<_>) =
+            (target.iter_new_entries(base)).partition(|new| new.writer == filter.own_key);
+        let compute_size = |new: &NewEntries| match new.indexes.end - new.indexes.start {
+            count if count >= min_entry_count => count,
+            count => {
+                count.max(target.count_run_bytes(new.slot, new.indexes.clone()) / BYTES_PER_ENTRY)
+            }
+        };
+        let mut total_size = 0;
+        foreign.iter().find(|new| {
+            total_size += compute_size(new);
+            total_size >= min_entry_count
+        })?;
+        if let Some(max_timestamp_ms) = filter.max_timestamp_ms {
+            let is_old = |new: &NewEntries| {
+                let start = new.indexes.start;
+                let slice = target.load_slice(&new.log, start..start + 1).ok().flatten();
+                slice.is_some_and(|slice| slice.entries.get(0).timestamp_ms < max_timestamp_ms)
+            };
+            if target.has_new_anchor(base) || !foreign.iter().any(is_old) {
+                return None;
+            }
+        }
+
+        let is_hidden = |new: &NewEntries| ends.get(&new.log) > Some(&new.indexes.start);
+        let candidates = foreign.iter().filter(|new| !is_hidden(new));
+        let mut sizes = Vec::from_iter(candidates.map(|new| (compute_size(new), new.log)));
+        sizes.sort_unstable();
+        let mut fresh_size = 0;
+        let fresh = sizes.into_iter().map_while(|(size, log)| {
+            fresh_size += size;
+            (size <= min_entry_count / FRESH_SIZE_DIVISOR && fresh_size < min_entry_count)
+                .then_some(log)
+        });
+        let logs = Vec::from_iter(own.iter().map(|new| new.log).chain(fresh));
+        let mut snapshot = base.with_checkpoints(target.chain(), target)?;
+        // The round with the whole target meets the same error, and reports it.
+        snapshot.add_entries(target, &logs).ok()?;
+
+        let count_hidden = |new: &NewEntries| {
+            new.indexes.start + new.held_count - snapshot.get_held_length(&new.log)
+        };
+        if own.iter().any(|new| count_hidden(new) > 0) {
+            return None;
+        }
+        let mut hidden_count = 0;
+        for new in &foreign {
+            if let count @ 1.. = count_hidden(new) {
+                hidden_count += count;
+                let end = ends.get(&new.log).filter(|_| is_hidden(new));
+                (self.ends).insert(new.log, *end.unwrap_or(&new.indexes.end));
+            }
+        }
+        (hidden_count > 0).then_some(ShownTarget {
+            snapshot,
+            hidden_count,
+        })
+    }
+}
