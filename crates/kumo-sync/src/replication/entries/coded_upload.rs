@@ -22,6 +22,8 @@ const REFUSAL_DELAY: Duration = Duration::from_secs(10);
 /// The entry bytes that may follow an unsigned part before its signature. The receiver can neither store
 /// the part nor confirm what depends on it until then.
 const MAX_SIGNATURE_LAG_BYTES: usize = 1 << 20;
+/// The same in batches, which are small on a thin link.
+const MAX_SIGNATURE_LAG_BATCHES: usize = 2;
 /// The largest unsigned part that takes in the signed run before it.
 const MAX_DEFERRED_BYTES: usize = 256 << 10;
 /// This many batches at each end of a backlog have all their signatures, and in between every second one.
@@ -42,6 +44,7 @@ pub struct EncodedBatch {
     link: LinkId,
     task_id: u64,
     encoder: Box<EntryEncoder>,
+    entry_byte_count: usize,
     bytes: Vec<u8>,
 }
 
@@ -52,6 +55,7 @@ impl EncodeTask {
         EncodedBatch {
             link: self.link,
             task_id: self.id,
+            entry_byte_count: (self.runs.iter().map(|run| run.slice.entries.byte_count())).sum(),
             bytes: encoder.encode_batch(&self.runs),
             encoder,
         }
@@ -160,9 +164,9 @@ impl CodedUpload {
         assert!(!self.is_encoding(), "{link:?} has two encode tasks");
         let new_stream = Stream::default();
         let stream = self.stream.as_ref().unwrap_or(&new_stream);
-        let is_overdue = |part: &UnsignedPart| {
-            stream.entry_byte_count - part.stream_offset >= MAX_SIGNATURE_LAG_BYTES
-        };
+        let max_lag_bytes = MAX_SIGNATURE_LAG_BYTES.min(MAX_SIGNATURE_LAG_BATCHES * max_bytes);
+        let is_overdue =
+            |part: &UnsignedPart| stream.entry_byte_count - part.stream_offset >= max_lag_bytes;
         let split_logs: Vec<_> = stream.unsigned_parts.keys().copied().collect();
         let max_bytes = max_bytes.min(stream.estimate_half_bytes(pending).unwrap_or(max_bytes));
         let mut runs = local.take_causal_runs(pending, max_bytes, &split_logs, |log| {
@@ -260,6 +264,7 @@ impl EntryExchange {
             return;
         }
         (session.upload.load).record_finish(now, batch.bytes.len(), peer.is_drained());
+        (self.uplink_batch_size).record_compression(batch.entry_byte_count, batch.bytes.len());
         stream.is_thin = peer.estimate.is_thin();
         let (index, bytes) = (stream.next_index, batch.bytes.into());
         (stream.encoder, stream.next_index, stream.used_at) = (Some(batch.encoder), index + 1, now);

@@ -145,7 +145,8 @@ impl EntryExchange {
         session.early_batch_count += 1;
         let (mut rest, upload) = (missing.clone(), &mut session.upload);
         let min_entry_count = self.min_stream_entries.unwrap_or(MIN_STREAM_ENTRIES);
-        let limit = self.max_batch_bytes.unwrap_or(usize::MAX);
+        let limit =
+            (self.uplink_batch_size).limit_to_rate(self.max_batch_bytes.unwrap_or(usize::MAX));
         if upload.is_preferred(now, peers, link, &rest, min_entry_count) {
             let may_split = self.uplink_batch_size.allows_split_runs();
             (self.encode_tasks).extend(upload.create_task(
@@ -162,7 +163,9 @@ impl EntryExchange {
         {
             peers.send(link, &Message::Batch(batch));
         }
-        for (log, indexes) in self.uploaded_lengths.record_batch(missing, &rest) {
+        let sent = self.uploaded_lengths.record_batch(missing, &rest);
+        (session.fresh_writes).record_bulk_batch(sent.keys().copied());
+        for (log, indexes) in sent {
             session
                 .early_ranges
                 .entry(log)

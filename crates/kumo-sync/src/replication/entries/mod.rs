@@ -3,10 +3,12 @@
 //! Fresh entries are pushed. A backlog is announced with `Have`, and the receiver asks one peer per log
 //! for it with `Want`, so that it crosses a link once however many peers store it.
 
+mod batch_size;
 mod coded_upload;
 mod early_upload;
 mod encoder_load;
 mod fetching;
+mod fresh_writes;
 mod leader_upload;
 mod mesh_uplink;
 mod mesh_upload;
@@ -20,8 +22,9 @@ use kumo_log::{LogId, Run};
 
 pub use self::coded_upload::{EncodeTask, EncodedBatch};
 use self::{
-    early_upload::UploadedLengths, fetching::Request, leader_upload::LeaderUpload,
-    mesh_uplink::MeshUplink, mesh_upload::MeshUpload, sending::UplinkBatchSize, session::Session,
+    batch_size::UplinkBatchSize, early_upload::UploadedLengths, fetching::Request,
+    leader_upload::LeaderUpload, mesh_uplink::MeshUplink, mesh_upload::MeshUpload,
+    session::Session,
 };
 use super::{LogRange, Peers};
 use crate::topology::{LinkId, LinkKind};
@@ -270,6 +273,10 @@ impl EntryExchange {
         ));
         deadline = deadline.min(self.update_mesh_upload(now, peers, local));
         for link in links {
+            if let Some(peer) = peers.get(link).filter(|_| self.is_uplink(link)) {
+                self.uplink_batch_size.record_estimate(&peer.estimate);
+            }
+            deadline = deadline.min(self.send_fresh_writes(now, peers, link, local));
             self.send_early_batch(now, peers, link, local);
             if self.send_next_batch(now, peers, link, local) {
                 deadline = deadline.min(now);

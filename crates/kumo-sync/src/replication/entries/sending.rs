@@ -6,6 +6,7 @@ use kumo_log::LogId;
 
 use super::{
     EntryExchange, LocalLogs,
+    batch_size::{MIN_UPLINK_BATCH_BYTES, SLOW_UPLINK_BATCH_BYTES, UPLOAD_BATCH_BYTES},
     coded_upload::MIN_STREAM_ENTRIES,
     mesh_upload::MeshAccess,
     session::{Session, is_fresh_range},
@@ -25,49 +26,6 @@ const MAX_PUSH_DELAY: Duration = Duration::from_millis(100);
 const MIN_GATHERED_ENTRY_RATE: f64 = 100.0;
 /// The entry bytes of a batch between confirmers or away from them. Larger batches compress better.
 const BATCH_BYTES: usize = 3 << 20;
-/// The entry bytes of a batch towards the confirmers.
-const UPLOAD_BATCH_BYTES: usize = 1 << 20;
-/// The same on a slow uplink. Each batch then becomes a checkpoint, which every camp must download and
-/// apply before it learns of a later confirmation.
-const SLOW_UPLINK_BATCH_BYTES: usize = 512 << 10;
-/// The queued bytes below which the next coded batch is encoded. A fresh write waits behind them.
-const MAX_QUEUED_CODED_BYTES: usize = 48 << 10;
-/// The entry bytes of a batch after an upload was cut off. An incomplete batch is lost if the next link
-/// leads to another confirmer, so a link that works for seconds at a time needs small ones.
-const MIN_UPLINK_BATCH_BYTES: usize = 128 << 10;
-
-/// The entry bytes of the next batch on a link to a confirmer.
-#[derive(Debug)]
-pub(super) struct UplinkBatchSize {
-    byte_count: usize,
-}
-
-impl Default for UplinkBatchSize {
-    fn default() -> Self {
-        Self {
-            byte_count: SLOW_UPLINK_BATCH_BYTES,
-        }
-    }
-}
-
-impl UplinkBatchSize {
-    pub fn record_lost_link(&mut self) {
-        self.byte_count = MIN_UPLINK_BATCH_BYTES;
-    }
-
-    /// Whether coded batches may end within runs. A lost link loses the entries without a signature.
-    pub fn allows_split_runs(&self) -> bool {
-        self.byte_count >= SLOW_UPLINK_BATCH_BYTES
-    }
-
-    fn record_full_batch(&mut self, is_slow_link: bool) {
-        let limit = match is_slow_link {
-            true => SLOW_UPLINK_BATCH_BYTES,
-            false => UPLOAD_BATCH_BYTES,
-        };
-        self.byte_count = (self.byte_count + self.byte_count / 4).min(limit);
-    }
-}
 
 impl EntryExchange {
     /// Queues the entries that a member asked for.
@@ -183,6 +141,7 @@ impl EntryExchange {
                 continue;
             }
             if peer.kind == LinkKind::Mesh || is_fresh_range(&indexes) {
+                (session.fresh_writes).record_push(log, &session.pending);
                 session.queue_range(log, indexes);
             } else {
                 session.unannounced.insert(log);
@@ -223,9 +182,9 @@ impl EntryExchange {
         let min_entry_count = self.min_stream_entries.unwrap_or(MIN_STREAM_ENTRIES);
         let is_coded = !session.pending.is_empty()
             && (session.upload).is_preferred(now, peers, link, &session.pending, min_entry_count);
+        let queue_limit = self.uplink_batch_size.get_queue_limit();
         let has_capacity = |peer: &Peer| {
-            peer.has_bulk_capacity()
-                && (!is_coded || peer.count_queued_bytes() < MAX_QUEUED_CODED_BYTES)
+            peer.has_bulk_capacity() && (!is_coded || peer.count_queued_bytes() < queue_limit)
         };
         let is_batch_due = |session: &Session, peers: &Peers| {
             session.has_sendable_entries()
@@ -244,7 +203,7 @@ impl EntryExchange {
                 {
                     MIN_UPLINK_BATCH_BYTES
                 }
-                true if is_uplink => self.uplink_batch_size.byte_count,
+                true if is_uplink => self.uplink_batch_size.get_batch_bytes(),
                 true => UPLOAD_BATCH_BYTES,
                 false => BATCH_BYTES,
             };
@@ -253,9 +212,10 @@ impl EntryExchange {
                 let (pending, early_ranges) = (&mut session.pending, &mut session.early_ranges);
                 (session.upload).end_stream(peers, link, pending, early_ranges);
             }
-            let mut paused_entries = session.take_paused_entries();
+            let mut waiting_entries = session.take_waiting_entries();
             let (upload, pending) = (&mut session.upload, &mut session.pending);
-            let uplink_pending = is_uplink.then(|| pending.clone());
+            let upward_pending =
+                (is_uplink || (!is_mesh && peers.is_upward(link))).then(|| pending.clone());
             let is_taken = if is_coded {
                 let may_split = self.uplink_batch_size.allows_split_runs();
                 let task = upload.create_task(now, link, local, pending, max_bytes, may_split);
@@ -272,14 +232,19 @@ impl EntryExchange {
             if !is_taken {
                 pending.clear();
             }
-            if let Some(before) = uplink_pending {
+            if let Some(before) = &upward_pending {
+                let sent =
+                    (before.iter()).filter(|(log, indexes)| pending.get(log) != Some(indexes));
+                (session.fresh_writes).record_bulk_batch(sent.map(|(log, _)| *log));
+            }
+            if let Some(before) = upward_pending.filter(|_| is_uplink) {
                 self.uploaded_lengths.record_batch(before, pending);
                 if !pending.is_empty() {
                     session.has_uploaded = true;
                     self.uplink_batch_size.record_full_batch(is_slow_link);
                 }
             }
-            session.pending.append(&mut paused_entries);
+            session.pending.append(&mut waiting_entries);
         }
         let is_complete = session.pending.is_empty() && !session.upload.is_encoding();
         if let Some((sequence, logs)) = session.open_want.take_if(|_| is_complete) {
@@ -350,21 +315,5 @@ fn update_sharing(
     }
     if let Some((_, logs)) = &mut session.open_want {
         logs.clear();
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn only_a_backlog_on_a_fast_uplink_reaches_the_largest_batch() {
-        let mut size = UplinkBatchSize::default();
-        for (is_slow_link, expected_bytes) in
-            [(true, SLOW_UPLINK_BATCH_BYTES), (false, UPLOAD_BATCH_BYTES)]
-        {
-            (0..5).for_each(|_| size.record_full_batch(is_slow_link));
-            assert_eq!(size.byte_count, expected_bytes);
-        }
     }
 }

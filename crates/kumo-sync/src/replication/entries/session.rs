@@ -8,7 +8,7 @@ use std::{
 
 use kumo_log::LogId;
 
-use super::coded_upload::CodedUpload;
+use super::{coded_upload::CodedUpload, fresh_writes::FreshWrites};
 use crate::{
     fetch::RequestTracker,
     replication::{LogRange, Peer},
@@ -76,6 +76,7 @@ pub(super) struct Session {
     /// Whether that confirmer has asked for fresh writes only.
     pub is_paused: bool,
     pub upload: CodedUpload,
+    pub fresh_writes: FreshWrites,
     /// Whether the early batches have begun, or a request has made them needless.
     pub is_early_batch_past: bool,
     /// The entries that further early batches may have.
@@ -124,17 +125,19 @@ impl Session {
         !self.pending.is_empty() || self.upload.is_encoding() || !peer.is_drained()
     }
 
-    /// Whether entries are pending that may be sent now.
+    /// Whether entries are pending that may be sent on the bulk lane now.
     pub fn has_sendable_entries(&self) -> bool {
-        (self.pending.values()).any(|indexes| !self.is_paused || is_fresh_range(indexes))
+        (self.pending.iter()).any(|(log, indexes)| {
+            (!self.is_paused || is_fresh_range(indexes)) && !self.fresh_writes.has_log(log)
+        })
     }
 
-    /// Removes the pending entries that wait for the end of a pause, and returns them.
-    pub fn take_paused_entries(&mut self) -> BTreeMap<LogId, Range<u64>> {
-        let is_paused = self.is_paused;
-        (self.pending)
-            .extract_if(.., |_, indexes| is_paused && !is_fresh_range(indexes))
-            .collect()
+    /// Removes the pending entries that wait for the end of a pause or for the control lane, and returns them.
+    pub fn take_waiting_entries(&mut self) -> BTreeMap<LogId, Range<u64>> {
+        let is_waiting = |log: &LogId, indexes: &mut Range<u64>| {
+            (self.is_paused && !is_fresh_range(indexes)) || self.fresh_writes.has_log(log)
+        };
+        self.pending.extract_if(.., is_waiting).collect()
     }
 
     /// The part of `available` that the peer neither stores nor knows this node to store.
