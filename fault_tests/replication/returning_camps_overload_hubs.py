@@ -1,7 +1,7 @@
 """Camps return with twice as many entries as the hubs may leave unconfirmed. With `--pause`, a majority of the hubs also stops for 4 s.
 
-No link between hubs is lost, so they must write no anchor, keep their tails bounded, and apply each entry once. During the
-pause, a hub may also execute its tail. `--control` gives the camps small backlogs. Other arguments go to `kumo bench return`.
+No link between hubs is lost, so they must write no anchor, keep their tails bounded, and apply each entry once.
+`--control` gives the camps small backlogs. Other arguments go to `kumo bench return`.
 """
 
 import json
@@ -26,11 +26,10 @@ if not result.stdout.startswith('{"hub_count"'):
     print(f"the benchmark printed no report: {result.stdout}", file=sys.stderr)
     sys.exit(2)
 report = json.loads(result.stdout.splitlines()[0])
-max_applies = MAX_APPLIES_PER_ENTRY + (WINDOW_ENTRIES / operation_count if has_pause else 0)
 counts = {
     "anchors": (report["anchors"], 0),
     "unconfirmed entries of a hub": (report["hub_unconfirmed_entries"]["max"], MAX_UNCONFIRMED_ENTRIES),
-    "applies per entry of a hub": (report["hub_applies_per_entry"]["max"], max_applies),
+    "applies per entry of a hub": (report["hub_applies_per_entry"]["max"], MAX_APPLIES_PER_ENTRY),
     "unconfirmed operations at the end": (report["operations"] - report["confirmed_operations"], 0),
 }
 for name, (count, max_count) in counts.items():

@@ -142,6 +142,9 @@ pub struct Status {
     pub own_unconfirmed_count: u64,
     /// The entries that wait for their dependencies.
     pub staged_entry_count: u64,
+    /// The entries of other nodes' backlogs that this node holds, and shows only once they are confirmed or in an outage.
+    #[serde(default)]
+    pub hidden_entry_count: u64,
     /// Null if the node has reached no hub since it started.
     pub seconds_since_hub_contact: Option<f64>,
     /// The time that the node would stamp on an entry, in milliseconds since 1970.
@@ -258,6 +261,7 @@ pub async fn collect_status(node: &Node, kind: ViewKind) -> ApiResult<(Status, L
         fleet_backlog_count: replica.fleet_backlog_count,
         reconciled_length: node.get_reconciled_length(),
         staged_entry_count: replica.staged_entry_count,
+        hidden_entry_count: replica.hidden_entry_count,
         seconds_since_hub_contact: (replica.last_hub_contact_ms).map(|contact_ms| {
             node.read_wall_clock_ms().saturating_sub(contact_ms).max(0) as f64 / 1000.0
         }),

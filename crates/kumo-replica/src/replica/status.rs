@@ -91,6 +91,8 @@ pub struct Status {
     pub own_unconfirmed_count: u64,
     /// The entries that wait for their dependencies.
     pub staged_entry_count: u64,
+    /// The held entries of other nodes' backlogs that the view omits until they are confirmed.
+    pub hidden_entry_count: u64,
     /// The writers whose staged entries wait for missing ones.
     pub blocked_writers: Vec<BlockedWriter>,
     /// The database's application, if this node runs another one.
@@ -273,6 +275,7 @@ impl StatusSources<'_> {
             (status.chain_length.max(download_length)).max(self.fleet.get_target_length());
         status.own_unconfirmed_count = self.count_own_unconfirmed(storage);
         status.staged_entry_count = counts.staged;
+        status.hidden_entry_count = self.view.get_status().hidden_entry_count;
         status.merges = self.fleet.list_merges(storage, &self.context.env);
         if self.links.is_in_hub_contact(storage, &self.context.peers) {
             status.last_hub_contact_ms = Some(self.context.env.time().wall_clock_ms);

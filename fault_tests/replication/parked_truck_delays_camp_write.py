@@ -1,0 +1,46 @@
+"""P3, P4: a camp's write does not wait for a backlog that the camp only relays.
+
+A truck with a backlog of two minutes at 50 kbit/s joins the camp's network. The next writes of the relay and of its
+neighbor must be confirmed before that backlog is. With `--control`, the truck has no backlog, and writes after them.
+"""
+
+import os
+
+from fault_tests.harness.cluster import Cluster
+from fault_tests.harness.options import IS_CONTROL
+from fault_tests.harness.scenario import check_condition, run_scenario
+from fault_tests.harness.waiting import wait_until
+
+REQUEST_COUNT, REQUEST_LINES = 50, 100
+
+
+def is_relay(cluster, device):
+    return any(peer["name"] == cluster.hub.name for peer in device.get_status()["peers"])
+
+
+def write_values(node, count):
+    operations = [{"type": "kv.put", "key": "photo", "value": os.urandom(150).hex()} for _ in range(count)]
+    return node.write_operations(operations)[-1]["id"]
+
+
+def check_camp_writes(root):
+    with Cluster(root, 1, 1, 3, "--links", "field", "--uplink", "up_kbit=50,rtt_ms=100,loss_percent=0") as cluster:
+        truck, *camp = sorted(cluster.devices, key=lambda device: is_relay(cluster, device))
+        cluster.isolate_nodes(truck)
+        entry_ids = [write_values(truck, 1 if IS_CONTROL else REQUEST_LINES) for _ in range(REQUEST_COUNT)]
+        cluster.isolate_nodes()
+        wait_until(lambda: cluster.hub.is_confirmed(entry_ids[0]), "the start of the upload", 120)
+        writes = {device.name: device.put_value("claim", device.name)["id"] for device in camp}
+        wait_until(lambda: all(map(cluster.hub.is_confirmed, writes.values())), "the camp's writes", 300)
+        if IS_CONTROL:
+            entry_ids.append(write_values(truck, 1))
+        end = cluster.hub.find_receipt(entry_ids[-1])
+        for name, entry_id in writes.items():
+            position = cluster.hub.find_receipt(entry_id)["position"]
+            check_condition(
+                end.get("status") != "confirmed" or position < end["position"],
+                f"the write of {name} has the position {position}, after the backlog's end {end}",
+            )
+
+
+run_scenario(check_camp_writes)
