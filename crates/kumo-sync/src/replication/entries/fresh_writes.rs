@@ -1,4 +1,4 @@
-//! Sends fresh writes on the control lane while a backlog fills the bulk lane of a slow link.
+//! Sends fresh writes on the control lane while a backlog fills the bulk lane of an uplink.
 //!
 //! Queued bulk data cannot be overtaken within its lane, and takes seconds there. See `journal/merge/hidden-backlogs.md`.
 
@@ -118,9 +118,9 @@ impl EntryExchange {
         let is_encoding = session.upload.is_encoding();
         let deadline = fresh.update_bulk_states(now, peer, is_encoding);
         let has_backlog = is_encoding || !peer.is_drained() || pending.len() > fresh.logs.len();
-        let is_slow_uplink =
+        let is_slow_relay =
             peer.kind != LinkKind::Mesh && peers.is_upward(link) && peer.estimate.is_slow();
-        if !has_backlog || !is_slow_uplink {
+        if !has_backlog || !(session.is_uplink || is_slow_relay) {
             fresh.logs.clear();
             return Duration::MAX;
         }
