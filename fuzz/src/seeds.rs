@@ -13,9 +13,13 @@ use kumo_replica::{BranchRequest, Destination, RpcMessage, RpcRequest, SignedReq
 use kumo_replica::{Reply, Request};
 use kumo_store::snapshot::{RowChunker, SnapshotStore};
 use kumo_sync::budget::{
-    Allowance, BudgetMessage, Demand, Grant, SiteAccount, SiteReport, SiteState, UplinkRequest, ViewDelay,
+    Allowance, BudgetMessage, Demand, Grant, SiteAccount, SiteReport, SiteState, UplinkRequest,
+    ViewDelay,
 };
-use kumo_sync::replication::{Envelope, Message, TopicMessage, admission::AdmissionMessage};
+use kumo_sync::replication::{
+    Envelope, Message, TopicMessage,
+    admission::{AdmissionMessage, HandoverMessage},
+};
 
 use crate::compression::{generate_entry_streams, generate_row_actions, generate_row_streams};
 use crate::disk::FIRST_AGED_SELECTOR;
@@ -115,6 +119,15 @@ pub fn generate_seeds() -> BTreeMap<&'static str, Vec<Vec<u8>>> {
         AdmissionMessage::Backlog(u64::MAX),
     ];
     messages.extend(admission_messages.map(|message| message.to_message().encode().to_vec()));
+    let heads = vec![kumo_log::Head {
+        log: kumo_log::LogId([7; 16]),
+        length: u64::MAX,
+    }];
+    let handover_messages = [
+        HandoverMessage::Promised(heads.clone()),
+        HandoverMessage::Skip(heads),
+    ];
+    messages.extend(handover_messages.map(|message| message.to_message().encode().to_vec()));
     messages.extend(list_budget_messages().map(|message| message.to_message().encode().to_vec()));
     let edits = || (0..48).map(|index| encode_step(index, &[index / 2, index * 5, 0, 1]));
     let list_selectors = || (0..48).chain(FIRST_AGED_SELECTOR..FIRST_AGED_SELECTOR + 48);

@@ -193,6 +193,9 @@ impl Replica {
             Topic::STEPS if is_participant => {
                 (self.snapshots).handle_step_message(context, link, body.decode()?)
             }
+            Topic::HANDOVER if is_participant && context.storage.is_confirmer(&key) => {
+                (self.replicator).handle_handover_message(link, body.decode()?)
+            }
             Topic::UNCERTIFIED_END if is_participant => {
                 self.replicator
                     .handle_uncertified_end(&context.storage, link, body.decode()?)

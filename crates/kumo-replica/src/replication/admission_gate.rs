@@ -14,11 +14,14 @@ use kumo_sync::{
 };
 use kumo_view::{ViewHandle, ViewKind};
 
-use super::entry_receiver::ReceivedBatch;
+use super::entry_receiver::{ReceivedBatch, verify_batch};
 use crate::context::{confirmers::ConfirmerRole, environment::Environment};
 
 /// The fleet is under load from this fraction of the window on, and while large entries wait for credit.
 const LOADED_WINDOW_DIVISOR: u64 = 32;
+
+/// A batch that got no job is verified before it waits, and not after, if it has at most this many runs.
+const MAX_INLINE_SIGNATURES: usize = 32;
 
 /// What becomes of a batch. The flags say which of its runs are stored at once.
 pub(crate) enum Admission {
@@ -32,6 +35,8 @@ pub(crate) enum Admission {
 pub(crate) struct AdmissionGate {
     queue: AdmissionQueue,
     fleet_backlog: FleetBacklog,
+    /// The links that have closed with waiting batches, which are yet to be promised.
+    closed_links: Vec<LinkId>,
     is_confirmer: bool,
     /// Whether intake needs credit, which this node can then regain by a checkpoint or an anchor.
     needs_credit: bool,
@@ -65,6 +70,35 @@ impl AdmissionGate {
 
     pub fn remove_link(&mut self, link: LinkId) {
         self.fleet_backlog.remove_link(link);
+        if self.queue.has_link(link) {
+            self.closed_links.push(link);
+        }
+    }
+
+    pub fn has_waiting_messages(&self, link: LinkId) -> bool {
+        self.queue.has_link(link)
+    }
+
+    pub fn handle_promised(&mut self, link: LinkId, heads: Vec<Head>) {
+        self.queue.promises.handle_promised(link, heads);
+    }
+
+    /// Promises the batches of closed links, and has `exchange` request no promised entry from a camp.
+    pub fn update_promises(
+        &mut self,
+        graph: &Graph,
+        peers: &mut Peers,
+        exchange: &mut EntryExchange,
+        env: &mut Environment,
+    ) {
+        for link in self.closed_links.drain(..) {
+            (self.queue)
+                .promise_waiting_entries(env.now(), link, |log| graph.get_stored_length(log));
+        }
+        env.wake_at(self.queue.update_promises(env.now(), peers));
+        if let Some(lengths) = self.queue.promises.take_changed_lengths() {
+            exchange.set_promised_lengths(peers, lengths);
+        }
     }
 
     pub fn handle_backlog_report(&mut self, link: LinkId, entry_count: u64) {
@@ -107,7 +141,10 @@ impl AdmissionGate {
             .filter_map(|(run, is_admitted)| (!is_admitted).then_some(run));
         let message = Deferred::Batch {
             bytes: batch.bytes.clone(),
-            is_verified: batch.verified.is_some(),
+            // Only verified entries are promised to other confirmers.
+            is_verified: batch.verified.is_some()
+                || (directory.len() <= MAX_INLINE_SIGNATURES
+                    && verify_batch(batch.bytes.clone(), graph.chain().database()).is_ok()),
         };
         match (self.queue).push_message(now, link, message, &Vec::from_iter(runs)) {
             true => Admission::Queued(flags),

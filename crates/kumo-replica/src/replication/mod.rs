@@ -29,7 +29,7 @@ use kumo_order::Graph;
 use kumo_sync::{
     replication::{
         Access, BatchError, CheckpointItem, EntryExchange, Message, Peers, Subscriptions,
-        admission::{AdmissionMessage, Deferred},
+        admission::{AdmissionMessage, Deferred, HandoverMessage},
         checkpoint_limits::check_message_limits,
         merged_checkpoints::create_placeholder,
         stored_logs::StoredLogs,
@@ -108,6 +108,16 @@ impl Replicator {
             AdmissionMessage::Backlog(entry_count) => {
                 (self.entry_receiver.gate).handle_backlog_report(link, entry_count)
             }
+        }
+    }
+
+    /// The sender is a confirmer.
+    pub fn handle_handover_message(&mut self, link: LinkId, message: HandoverMessage) {
+        match message {
+            HandoverMessage::Promised(heads) => {
+                self.entry_receiver.gate.handle_promised(link, heads)
+            }
+            HandoverMessage::Skip(heads) => self.exchange.skip_entries(link, &heads),
         }
     }
 
@@ -192,6 +202,12 @@ impl Replicator {
         (view, has_view): (&ViewHandle, bool),
     ) {
         (self.entry_receiver.gate).update_role(role, view, has_view);
+        self.entry_receiver.gate.update_promises(
+            context.storage.graph(),
+            &mut context.peers,
+            &mut self.exchange,
+            &mut context.env,
+        );
         while let Some((link, item)) =
             (self.entry_receiver.gate).poll_deferred(context.storage.graph(), &mut context.env)
         {
@@ -580,6 +596,7 @@ impl Replicator {
             .filter(|peer| peer.access == Access::Member)?;
         match message {
             Message::Batch(bytes) => {
+                let is_next = is_next && !self.entry_receiver.gate.has_waiting_messages(link);
                 prepare_batch(&context.storage, &context.env, link, bytes, is_next)
                     .map(MessageJob::Urgent)
             }

@@ -116,3 +116,81 @@ fn no_hub_reports_an_interrupted_upload_while_that_waits_for_credit() -> TestRes
         .try_for_each(|node| cluster.resume_node(*node))?;
     wait_until_confirmed(&mut cluster, write)
 }
+
+/// The bytes of the backlog of [`start_upload`] with a divisor of 5, and a tenth more.
+const MAX_UPLOAD_BYTES: u64 = 3_600_000;
+
+/// Starts an upload, and pauses the majority until about half of the backlog waits at the device's hub.
+/// Returns that hub, the other one that runs, and the last write.
+fn queue_half_of_upload() -> Result<(Cluster, [NodeId; 2], WriteId), Violation> {
+    let (mut cluster, hub, write) = start_upload(5)?;
+    cluster.set_uplink_rate(DEVICE, 1_000_000);
+    (2..HUB_COUNT).for_each(|offset| cluster.pause_node((hub + offset) % HUB_COUNT));
+    cluster.run_until(TIMEOUT, |cluster| {
+        count_uploaded_bytes(cluster) > MAX_UPLOAD_BYTES / 2
+    })?;
+    Ok((cluster, [hub, (hub + 1) % HUB_COUNT], write))
+}
+
+fn count_uploaded_bytes(cluster: &Cluster) -> u64 {
+    get_counter(cluster, DEVICE, "uplink_message_bytes_sent")
+}
+
+/// Lets the device reach only `hub`.
+fn move_device(cluster: &mut Cluster, hub: NodeId) {
+    cluster.heal_network();
+    cluster.reset_links(DEVICE);
+    for other in (0..HUB_COUNT).filter(|other| *other != hub) {
+        cluster.block_direction(DEVICE, other);
+        cluster.block_direction(other, DEVICE);
+    }
+}
+
+fn resume_majority(cluster: &mut Cluster, hub: NodeId) -> TestResult {
+    (2..HUB_COUNT).try_for_each(|offset| cluster.resume_node((hub + offset) % HUB_COUNT))
+}
+
+#[test]
+fn a_new_hub_requests_no_entry_that_waits_at_the_previous_one() -> TestResult {
+    let (mut cluster, [hub, next_hub], write) = queue_half_of_upload()?;
+    run_seconds(&mut cluster, 3)?;
+    move_device(&mut cluster, next_hub);
+    run_seconds(&mut cluster, 5)?;
+    resume_majority(&mut cluster, hub)?;
+    wait_until_confirmed(&mut cluster, write)?;
+    let sent_bytes = count_uploaded_bytes(&cluster);
+    assert!(
+        sent_bytes < MAX_UPLOAD_BYTES,
+        "{sent_bytes} bytes were sent"
+    );
+    finish_scenario(&mut cluster)
+}
+
+#[test]
+fn the_rest_of_an_upload_waits_at_the_new_hub_for_the_promised_entries() -> TestResult {
+    let (mut cluster, [hub, next_hub], write) = queue_half_of_upload()?;
+    let lost_bytes = (cluster.get_uplink_delay(DEVICE).as_secs_f64() * 1e6) as u64;
+    move_device(&mut cluster, next_hub);
+    run_seconds(&mut cluster, 7)?;
+    resume_majority(&mut cluster, hub)?;
+    wait_until_confirmed(&mut cluster, write)?;
+    let sent_bytes = count_uploaded_bytes(&cluster) - lost_bytes;
+    assert!(
+        sent_bytes < MAX_UPLOAD_BYTES + 600_000,
+        "{sent_bytes} bytes were sent"
+    );
+    finish_scenario(&mut cluster)
+}
+
+#[test]
+fn promised_entries_are_requested_again_once_their_hub_is_lost() -> TestResult {
+    let (mut cluster, [hub, next_hub], write) = queue_half_of_upload()?;
+    move_device(&mut cluster, next_hub);
+    run_seconds(&mut cluster, 4)?;
+    cluster.stop_node(hub, true);
+    resume_majority(&mut cluster, hub)?;
+    cluster.run_until(std::time::Duration::from_secs(20), |cluster| {
+        cluster.is_confirmed(write)
+    })?;
+    finish_scenario(&mut cluster)
+}

@@ -64,11 +64,11 @@ impl Camp {
     fn check_writes_overtake_backlog(&mut self) -> TestResult {
         assert!(get_status(&self.cluster, self.relay).unconfirmed_entry_count > 2_000);
         for node in [self.relay, self.neighbor] {
+            assert!(!self.is_backlog_shown(node));
             let write = save_operations(&mut self.cluster, node, &[PUT])?;
             self.cluster.run_until(MAX_CONFIRMATION_DELAY, |cluster| {
                 find_receipt(cluster, HUB, write).is_some_and(|receipt| receipt.is_confirmed)
             })?;
-            assert!(!self.is_backlog_shown(node));
         }
         Ok(())
     }
@@ -87,14 +87,22 @@ fn a_camps_writes_overtake_the_backlog_that_it_relays() -> TestResult {
 #[test]
 fn a_backlog_that_arrives_during_a_short_gap_stays_hidden() -> TestResult {
     let mut camp = create_camp()?;
+    camp.cluster.set_uplink_rate(camp.relay, u32::MAX);
     camp.cluster.heal_network();
     camp.cluster.isolate_nodes(&DEVICES);
     run_seconds(&mut camp.cluster, 20)?;
     assert!(get_status(&camp.cluster, camp.neighbor).unconfirmed_entry_count >= 6_000);
+    // Any device may be the next relay.
+    DEVICES
+        .iter()
+        .for_each(|node| camp.cluster.set_uplink_rate(*node, UPLINK_RATE));
     camp.cluster.heal_network();
     run_seconds(&mut camp.cluster, 15)?;
     camp.check_writes_overtake_backlog()?;
-    camp.cluster.set_uplink_rate(camp.relay, u32::MAX);
+    for node in DEVICES {
+        camp.cluster.set_uplink_rate(node, u32::MAX);
+        camp.cluster.reset_links(node);
+    }
     finish_scenario(&mut camp.cluster)
 }
 

@@ -38,6 +38,8 @@ impl Topic {
     pub const STEPS: Self = Self(12);
     /// Decisions, urgent rows and removals, ahead of their checkpoints.
     pub const BULLETIN: Self = Self(15);
+    /// Entries that wait at one confirmer while their camp uploads to another.
+    pub const HANDOVER: Self = Self(17);
     /// The bytes and the budget of a site's uplink, and what its clients wait for.
     pub const BUDGET: Self = Self(21);
     /// Devices exchange unconfirmed entries while a write waits for them.

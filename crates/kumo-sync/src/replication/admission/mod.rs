@@ -6,6 +6,7 @@
 
 mod credit;
 mod fleet_backlog;
+mod handover;
 mod message;
 #[cfg(test)]
 mod tests;
@@ -23,6 +24,7 @@ use kumo_order::LogLengths;
 pub use self::{
     credit::DEFAULT_WINDOW_ENTRIES,
     fleet_backlog::{Backlogs, FleetBacklog},
+    handover::{HandoverMessage, Promises},
     message::AdmissionMessage,
 };
 use self::{
@@ -80,6 +82,24 @@ struct Item {
     message: Deferred,
     writers: BTreeSet<PublicKey>,
     entry_count: u64,
+    /// The first consecutive entries of each log.
+    ranges: Vec<LogRange>,
+}
+
+/// The first consecutive entries of each log among `runs`.
+fn list_first_ranges<'a>(runs: impl Iterator<Item = &'a RunInfo>) -> Vec<LogRange> {
+    let mut ranges = BTreeMap::new();
+    for run in runs {
+        let indexes = ranges.entry(run.log).or_insert(run.start..run.end);
+        if indexes.end == run.start {
+            indexes.end = run.end;
+        }
+    }
+    Vec::from_iter(
+        ranges
+            .into_iter()
+            .map(|(log, indexes)| LogRange { log, indexes }),
+    )
 }
 
 impl Item {
@@ -88,7 +108,9 @@ impl Item {
             Deferred::Batch { bytes, .. } => bytes.len(),
             Deferred::WantCompleted { ranges, .. } => size_of_val(&ranges[..]),
         };
-        ITEM_OVERHEAD_BYTES * (1 + self.writers.len()) + message_bytes
+        ITEM_OVERHEAD_BYTES * (1 + self.writers.len())
+            + size_of_val(&self.ranges[..])
+            + message_bytes
     }
 }
 
@@ -113,6 +135,8 @@ pub struct AdmissionQueue {
     lagging_admission_at: Duration,
     credit: Credit,
     usages: WriterUsages,
+    /// The entries that wait here or at other confirmers after their link has closed.
+    pub promises: Promises,
 }
 
 impl AdmissionQueue {
@@ -147,6 +171,9 @@ impl AdmissionQueue {
         directory: &[RunInfo],
         load: Load<'_>,
     ) -> Vec<bool> {
+        if self.follows_promised_entries(link, &list_first_ranges(directory.iter()), load) {
+            return vec![false; directory.len()];
+        }
         let mut entry_counts = BTreeMap::<PublicKey, u64>::new();
         for run in directory {
             *entry_counts.entry(run.header.writer).or_default() += run.end - run.start;
@@ -166,6 +193,53 @@ impl AdmissionQueue {
             return vec![true; directory.len()];
         }
         flags
+    }
+
+    /// Whether one of `ranges` from `link` starts after a gap, which entries that wait elsewhere are going to fill.
+    fn follows_promised_entries(&self, link: LinkId, ranges: &[LogRange], load: Load<'_>) -> bool {
+        ranges.iter().any(|LogRange { log, indexes }| {
+            let length = (load.get_lengths)(log).stored;
+            length < indexes.start && self.promises.is_promised(link, log, length)
+        })
+    }
+
+    /// Promises the verified entries that wait for the closed `link`, as far as they continue the stored ones.
+    pub fn promise_waiting_entries(
+        &mut self,
+        now: Duration,
+        link: LinkId,
+        get_stored_length: impl Fn(&LogId) -> u64,
+    ) {
+        let items = self
+            .links
+            .get(&link)
+            .into_iter()
+            .flat_map(|queue| &queue.items);
+        let is_verified = |item: &&Item| {
+            matches!(
+                item.message,
+                Deferred::Batch {
+                    is_verified: true,
+                    ..
+                }
+            )
+        };
+        let mut lengths = BTreeMap::new();
+        for LogRange { log, indexes } in items.filter(is_verified).flat_map(|item| &item.ranges) {
+            let length = lengths
+                .get(log)
+                .copied()
+                .unwrap_or_else(|| get_stored_length(log));
+            if indexes.contains(&length) {
+                lengths.insert(*log, indexes.end);
+            }
+        }
+        self.promises.add_own(now, link, lengths);
+    }
+
+    /// Ends and reports promises. Returns when to call again.
+    pub fn update_promises(&mut self, now: Duration, peers: &mut Peers) -> Duration {
+        (self.promises).advance(now, peers, |link| self.links.contains_key(&link))
     }
 
     /// Returns whether a batch with `entry_count` entries of a backlog is admitted now.
@@ -220,6 +294,7 @@ impl AdmissionQueue {
                 message,
                 writers,
                 entry_count,
+                ranges: list_first_ranges(runs.iter().copied()),
             },
         );
         queue.logs.extend(runs.iter().map(|run| run.log));
@@ -245,6 +320,11 @@ impl AdmissionQueue {
         now: Duration,
         load: Option<Load<'_>>,
     ) -> Option<(LinkId, Deferred)> {
+        let is_ready = |(link, queue): &(&LinkId, &LinkQueue)| {
+            load.is_none_or(|load| {
+                !self.follows_promised_entries(**link, &queue.items[0].ranges, load)
+            })
+        };
         let rank_link = |(link, queue): (&LinkId, &LinkQueue)| {
             let item = &queue.items[0];
             let usage = self.usages.get_max_usage(now, &item.writers);
@@ -255,7 +335,7 @@ impl AdmissionQueue {
             };
             (rank, item.entry_count, *link)
         };
-        let (_, entry_count, link) = self.links.iter().map(rank_link).min()?;
+        let (_, entry_count, link) = self.links.iter().filter(is_ready).map(rank_link).min()?;
         if let Some(load) = load.filter(|_| entry_count > 0) {
             let balance = (self.credit).update_balance(load);
             if !self.admit_backlog(now, entry_count, balance, load) {

@@ -208,6 +208,13 @@ impl CodedUpload {
         })
     }
 
+    /// Forgets that entries of `log` were sent without their signature, which is not going to follow.
+    pub fn abandon_unsigned_part(&mut self, log: &LogId) {
+        if let Some(stream) = &mut self.stream {
+            stream.unsigned_parts.remove(log);
+        }
+    }
+
     /// Has both ends drop their model. Entries that were sent without a signature return to `pending`.
     pub fn end_stream(
         &mut self,

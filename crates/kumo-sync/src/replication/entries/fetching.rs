@@ -7,7 +7,9 @@ use kumo_log::{EntryId, Head, LogId};
 use super::{EntryExchange, LocalLogs, MESH_DELAY};
 use crate::{
     fetch::{Backoff, RequestTracker},
-    replication::{Access, LogRange, Message, Peer, Peers},
+    replication::{
+        Access, LogRange, Message, Peer, Peers, TopicMessage, admission::HandoverMessage,
+    },
     topology::{LinkId, LinkKind},
 };
 
@@ -104,6 +106,27 @@ impl EntryExchange {
             }
         }
         counts.into_values().fold(0, u64::saturating_add)
+    }
+
+    /// Replaces the promised lengths, and has the camps skip what was requested below them.
+    pub fn set_promised_lengths(&mut self, peers: &mut Peers, lengths: BTreeMap<LogId, u64>) {
+        let mut skipped = BTreeMap::<LinkId, Vec<Head>>::new();
+        for (&log, &length) in &lengths {
+            if let Some(request) = self.requests.get(&log)
+                && self.promised_lengths.get(&log) < Some(&length)
+                && (peers.get(request.link)).is_some_and(|peer| peer.kind != LinkKind::Mesh)
+            {
+                skipped
+                    .entry(request.link)
+                    .or_default()
+                    .push(Head { log, length });
+            }
+        }
+        for (link, heads) in skipped {
+            peers.send(link, &HandoverMessage::Skip(heads).to_message());
+        }
+        self.promised_lengths = lengths;
+        self.recheck_offers();
     }
 
     /// Whether a linked peer offers the entry `id`.
@@ -263,6 +286,7 @@ impl EntryExchange {
             return Duration::MAX;
         };
         let sequence = session.want_count + 1;
+        let is_mesh = (peers.get(link)).is_some_and(|peer| peer.kind == LinkKind::Mesh);
         let (mut ranges, mut request_at) = (Vec::new(), Duration::MAX);
         session.missing.retain(|log, due_at| {
             let offer = session
@@ -286,6 +310,9 @@ impl EntryExchange {
                     ready_at = ready_at.max(deadline.unwrap_or(now));
                 }
                 None => {}
+            }
+            if let Some(length) = self.promised_lengths.get(log).filter(|_| !is_mesh) {
+                start = start.max(*length);
             }
             let end = offer.end;
             if now < ready_at {

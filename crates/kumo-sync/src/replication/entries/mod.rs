@@ -67,6 +67,8 @@ pub trait LocalLogs {
 pub struct EntryExchange {
     sessions: BTreeMap<LinkId, Session>,
     requests: BTreeMap<LogId, Request>,
+    /// The lengths that confirmers will store from waiting batches. No camp is asked for those entries.
+    promised_lengths: BTreeMap<LogId, u64>,
     /// Whether this node is a confirmer, which sends its camps whole anchored segments only.
     is_confirmer: bool,
     uplink_batch_size: UplinkBatchSize,

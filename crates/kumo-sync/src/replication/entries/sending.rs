@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use kumo_log::LogId;
+use kumo_log::{Head, LogId};
 
 use super::{
     EntryExchange, LocalLogs,
@@ -61,6 +61,21 @@ impl EntryExchange {
             }
         }
         session.open_want = Some((sequence, logs));
+    }
+
+    /// Drops the requested entries below `heads`, which the confirmer on `link` gets from another.
+    pub fn skip_entries(&mut self, link: LinkId, heads: &[Head]) {
+        let Some(session) = self.sessions.get_mut(&link) else {
+            return;
+        };
+        for Head { log, length } in heads {
+            let pending = session.pending.get_mut(log);
+            if let Some(indexes) = pending.filter(|indexes| indexes.start < *length) {
+                indexes.start = indexes.end.min(*length);
+                session.upload.abandon_unsigned_part(log);
+            }
+        }
+        session.pending.retain(|_, indexes| !indexes.is_empty());
     }
 
     /// Records that the anchored lengths of `logs` grew.
