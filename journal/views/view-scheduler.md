@@ -53,6 +53,8 @@ The last row is probably a hub whose confirmation takes over 750 ms, and which n
 
 ## Bulk merges
 
+[Hidden backlogs](../merge/hidden-backlogs.md) have since replaced these timers.
+
 When [all camps return](../merge/collapse-0.4.0.md), a hub holds each entry for longer than 750 ms. It executed those entries, and again after the checkpoints that
 displaced them: 2.0 applies per entry in the fleet, and 5.3 on one machine. New entries now wait while checkpoints confirm an eighth of a tail of over 32,768 entries every 2 s.
 

@@ -1,0 +1,59 @@
+# A node does not show the backlog that it relays
+
+## Problem
+
+A write follows everything that its node has shown (P3). A relay showed each backlog that it forwarded, so with a truck parked in a camp on 2G, its next write
+[waited 204 s](hard-cases-0.4.0.md), and another camp's later claim won. If the uplink was down for 20 s at the arrival, every device of the camp copied the backlog, and waited 206 s.
+A device that lacked the backlog still waited 19 s, behind the queued batches.
+
+Hubs had a related cost. Their views deferred new entries by timers: for 1 s, or for up to 25 s while an eighth of the tail was confirmed every 2 s. A pause of the majority for 4 s ended
+that wait, and each hub then applied its tail again after every checkpoint.
+
+## What is hidden
+
+| Option | Result |
+| --- | --- |
+| Forward a backlog without storing it in the graph | Not built. It needs a second store, and an outage must still be able to show the backlog. |
+| Restrict the target on the core thread | Not built. It costs a pass over all logs for each burst of inputs, on a hub's busiest thread. Only the view's worker knows what is published. |
+| **The worker extends what it has shown by new checkpoints, own entries and fresh writes** | Chosen. What was shown stays by construction, and a write's heads already come from the published view. It replaced both timers. |
+
+The result is always a state that the graph could have had, had fewer entries arrived. Whenever that is in doubt, the worker shows everything: after a restart, with staged own writes,
+after a fork, and when an own entry depends on a hidden one. Hiding therefore decides no safety property, and needs no durable record.
+
+A threshold per round would leak a backlog of many short logs, 1,024 entries at a time. A log that was hidden once therefore stays hidden until that part of it is confirmed.
+Staged entries count towards the size, since a backlog's first batch may hold only a few. So do bytes: 200 photographs are a backlog.
+
+## What counts as an outage
+
+| Option | Result |
+| --- | --- |
+| Show everything as soon as the quorum is lost | A change of relay or a gap of 20 s would expose the backlog. |
+| Hide for the first 30 s of every loss | Not built. A neighbor's import in an ordinary outage would appear 30 s late, for no gain. |
+| Do not request a backlog during those 30 s | Not built. A relay that already has the backlog needs the delay in its view anyway. |
+| **Hide for 30 s, but only if the backlog is older than the loss, and no hub has anchored** | Chosen. It compares timestamps, so a wrong clock costs those 30 s or the gain, and nothing else. |
+
+A hub uses the delay of [its anchors](overload.md), limited to the same 30 s.
+
+## Fresh writes first
+
+| Option | Result |
+| --- | --- |
+| Fresh writes first within the next batch, as before | They wait behind 48 KiB and one batch: 19 s at 50 kbit/s. |
+| A new message type | Not needed. Release 0.4.0 accepts a plain `Batch` on the control lane too. |
+| **A plain `Batch` on the control lane, within half of the link's rate** | Chosen. The budget keeps heartbeats moving, and what exceeds it takes the bulk lane. |
+
+A write waits until the previous batch of its own log has left the bulk queue, since the hub would discard a run after a gap.
+
+**Wrong guess:** that only a link known to be slow needs this. A link with a short round trip counts as fast until its first batch has drained, which took minutes in the simulator.
+
+## Result
+
+One hub, a camp of four devices on 50 kbit/s up and 250 down, and a truck with 240,000 operations. Each figure is one run of real processes, beside other builds.
+
+| Seconds until a camp's claim is confirmed | 0.4.0 | Now |
+| --- | --- | --- |
+| The relay | 204 | 1.0 |
+| Another device | 19 | 1.0 to 1.1 |
+| Any device, after a gap of 20 s at the arrival | 206 | 1.8 |
+
+The truck's own claim still follows its backlog. So does that of a device which restarts while it holds the backlog.
