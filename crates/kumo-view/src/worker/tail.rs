@@ -59,7 +59,10 @@ impl ViewWorker {
             return Ok(Step::Busy);
         }
         let is_large = work.entry_count > min_count;
-        if is_large && self.count_undone_entries() > min_count {
+        // The rows of a step or a snapshot replace many checkpoints, and the next ones are seconds away.
+        let has_unpublished_rows = (self.shared.get_published())
+            .is_some_and(|view| view.chain().checkpoint_count() < self.maintenance.installed_count);
+        if is_large && !has_unpublished_rows && self.count_undone_entries() > min_count {
             let replication = self.shared.inbox.lock().replication;
             let deadline = self.scheduler.schedule_reorder(now, work, replication);
             if now < deadline {
