@@ -56,6 +56,8 @@ def run_test(cluster):
         for delay_seconds in (0.1, 0.2, 0.4, 0.6, 0.8, 0.8):
             cluster.network.set_delay([hub], tablets, delay_seconds)
             tablets[0].write_confirmed({"type": "kv.delete", "key": "unused"})
+        # The relay would see the others' entries on their way to the hub.
+        tablets.sort(key=lambda tablet: any(peer["name"] == hub.name for peer in tablet.get_status()["peers"]))
     else:
         cluster.network.partition_nodes([hub], tablets)
     quantity = 210

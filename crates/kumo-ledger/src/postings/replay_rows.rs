@@ -220,6 +220,10 @@ impl<'a> ReplayRows<'a> {
                 FirstGrant,
                 ShareRequest,
                 OwnerLoss,
+                Demand,
+                OwnSite,
+                UnreservedSince,
+                EarlyStock,
                 Site,
             ]),
         }

@@ -86,6 +86,8 @@ pub struct History {
     shelves: Shelves,
     has_rules_6: bool,
     has_idle_members: bool,
+    /// Whether the protection's admin saw no stock, so that only later receipts make a site wait.
+    has_unseen_stock: bool,
     random: ChaCha8Rng,
     backups: [Disk; NODE_COUNT],
     mistyped_receipts: Vec<MistypedReceipt>,
@@ -136,7 +138,12 @@ impl History {
         let (has_late_raise, has_late_protection) = (variant == 0, variant == 1 && has_rules_6);
         let has_idle_members = has_rules_6 && random.random_bool(0.1);
         let has_second_raise = rules_version > RULES_VERSION_6 && random.random_ratio(1, 3);
+        let has_unseen_stock = has_late_protection
+            && !has_second_raise
+            && !has_idle_members
+            && random.random_bool(0.5);
         let mut history = Self {
+            has_unseen_stock,
             has_rules_6,
             has_idle_members,
             fleet: Fleet::new(FIRST_PERIOD_RULES_VERSION, has_idle_members),
@@ -177,7 +184,9 @@ impl History {
         }
         for row in 0..ROWS.len() {
             let quantity = history.random.random_range(1..=30);
-            history.receive_goods(admin, row, quantity, 0);
+            if !has_unseen_stock {
+                history.receive_goods(admin, row, quantity, 0);
+            }
             if history.random.random_bool(0.4) {
                 history.set_owner(admin, row);
             }
@@ -216,6 +225,8 @@ impl History {
             ToggleRole if self.pending_protection.is_some() && node < HUB_COUNT => true,
             // A device that lacks a move which precedes the protection is not awaited at its former site.
             ToggleSite if self.lacks_protection(node % HUB_COUNT) => true,
+            // A count would find the goods of a receipt that its writer lacks.
+            Count if self.has_unseen_stock && self.pending_protection.is_some() => true,
             FailJoin if self.pending_protection.is_some() => true,
             ToggleSite | ToggleRole | Restore | Wipe | Replace | FailJoin | ToggleHold | Count
             | Mistype | Steal | Override => {
@@ -310,9 +321,13 @@ impl History {
         if self.pending_protection.take_if(is_confirmed).is_some() {
             self.backups = fleet.disks.clone();
         }
-        let unaware_members =
+        let mut unaware_members =
             Vec::from_iter(members.extract_if(.., |&mut node| self.lacks_protection(node)));
-        for (row, names) in ROWS.into_iter().enumerate() {
+        for (row, names) in ROWS
+            .into_iter()
+            .enumerate()
+            .filter(|_| !self.has_unseen_stock)
+        {
             let mut can_take = |node| {
                 !(self
                     .shelves
@@ -348,7 +363,13 @@ impl History {
             .filter(|&(index, entry, quantity)| quantity > 0 && is_doubtful(index, entry))
             .map(|(_, _, quantity)| quantity)
             .sum();
-        (self.shelves).check_spenders(&mut self.fleet, &members, excused_quantity)
+        unaware_members.retain(|_| self.has_unseen_stock);
+        (self.shelves).check_spenders(
+            &mut self.fleet,
+            &members,
+            &unaware_members,
+            excused_quantity,
+        )
     }
 
     fn write_policy(&mut self, admin: usize, operation: Value) {
@@ -396,10 +417,12 @@ impl History {
         let Some(index) = self.fleet.write_operation(node, operation) else {
             return false;
         };
+        // Devices that lack the protection can take the same goods.
+        let is_unprotected = self.has_unseen_stock && self.lacks_protection(node);
         let is_member = self.list_members().contains(&node);
         for &(row, quantity) in lines {
             self.shelves.record_outflow(index, row, quantity);
-            if !is_member || operation["override_escrow"] == true {
+            if !is_member || is_unprotected || operation["override_escrow"] == true {
                 self.shelves
                     .record_missing_goods(row, quantity, index, Some(index));
             }
@@ -675,13 +698,15 @@ impl History {
             Action::ToggleRole => self.toggle_role(follower),
             Action::Restore => self.restore_node(follower, self.backups[follower].clone()),
             Action::Wipe => {
-                // Only a member can supply the view.
-                let source = if self.list_members().contains(&peer) {
-                    peer
-                } else {
-                    LEADER
-                };
-                self.restore_node(follower, self.fleet.copy_confirmed_view(source))
+                // Like a backup, the view has the protection once every member has had it.
+                let disk = self.fleet.copy_confirmed_view(peer);
+                let is_protection =
+                    |&index: &usize| self.fleet.entries[index].json["protected"] == true;
+                match self.list_members().contains(&peer) && disk.entries.iter().any(is_protection)
+                {
+                    true => self.restore_node(follower, disk),
+                    false => self.restore_node(follower, self.fleet.copy_confirmed_view(LEADER)),
+                }
             }
             Action::ToggleClock => self.fleet.clock_errors_ms[follower] ^= 200 * DAY_MS,
             Action::StartPeriod => self.fleet.start_period(),

@@ -197,18 +197,22 @@ impl Shelves {
     }
 
     /// Fails if `members` can together take more of a row than its shelf has, apart from missing goods and `excused_quantity`.
+    /// The one of `unaware_members` that can take the most counts too.
     pub fn check_spenders(
         &mut self,
         fleet: &mut Fleet,
         members: &[usize],
+        unaware_members: &[usize],
         excused_quantity: u64,
     ) -> Result<(), String> {
-        self.forget_known_events(fleet, members);
+        self.forget_known_events(fleet, &[members, unaware_members].concat());
         for (row, names) in ROWS.into_iter().enumerate() {
-            let sums = Vec::from_iter(members.iter().map(|&node| {
+            let mut sum_outflows = |&node: &usize| {
                 let outflows = self.list_accepted_outflows(fleet, node, row);
                 outflows.iter().map(|(_, quantity)| quantity).sum::<u64>()
-            }));
+            };
+            let mut sums = Vec::from_iter(members.iter().map(&mut sum_outflows));
+            sums.extend(unaware_members.iter().map(sum_outflows).max());
             let missing_goods = self.missing_goods.iter().filter(|goods| goods.row == row);
             let excused_quantity =
                 excused_quantity + missing_goods.map(|goods| goods.quantity).sum::<u64>();
