@@ -3,13 +3,16 @@
 use std::{
     cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
+    time::Duration,
 };
 
 use kumo_chain::{Member, Role};
 use kumo_log::{LogId, PublicKey};
 use serde::{Deserialize, Serialize};
 
-use super::{FleetMonitor, MemberProfile, MergeProgress, merges::is_log_closed};
+use super::{
+    FleetMonitor, MemberProfile, MergeProgress, absences::Activity, merges::is_log_closed,
+};
 use crate::bulletins::recipients::{KeyPrefix, compute_key_prefix};
 use crate::context::{environment::Environment, storage::ChainStorage};
 use crate::rpc::{Call, Method, RpcRequest};
@@ -190,9 +193,31 @@ impl FleetMonitor {
         members.map(describe_member).collect()
     }
 
-    pub fn answer_old_members_request(&self, call: Call<OldMembersRequest>, context: &mut Context) {
+    /// Omits the devices that are long gone, if this hub `has_quorum` and so knows of their activity.
+    pub fn answer_old_members_request(
+        &mut self,
+        call: Call<OldMembersRequest>,
+        has_quorum: bool,
+        context: &mut Context,
+    ) {
         let mut members = self.list_members(&context.storage, &context.env);
         members.retain(|state| state.profile.rules_version < Some(call.request.0));
+        let mut checkpoint_indexes = BTreeMap::<PublicKey, u64>::new();
+        for (_, state) in context.storage.chain().logs().iter() {
+            let index = checkpoint_indexes.entry(state.header.writer).or_default();
+            *index = state.checkpoint_index.max(*index);
+        }
+        members.retain(|state| {
+            let key = state.member.key;
+            let activity = Activity {
+                contact_age: state.contact_age_ms.map(Duration::from_millis),
+                checkpoint_index: checkpoint_indexes.get(&key).copied(),
+            };
+            let is_absent = self
+                .absences
+                .record_activity(key, activity, context.env.now());
+            !(is_absent && has_quorum) || context.storage.is_confirmer(&key)
+        });
         members.sort_by_key(|state| !context.storage.is_confirmer(&state.member.key));
         let names = members.into_iter().map(|state| state.member.name).collect();
         call.responder.send_response(&mut context.env, &names);

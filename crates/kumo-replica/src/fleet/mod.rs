@@ -3,6 +3,7 @@
 //! Reports travel towards and between the confirmers, and only when something changes. They are
 //! unsigned, so they may route a signed message or refuse a waiver, but permit nothing.
 
+mod absences;
 pub(crate) mod links;
 mod listing;
 mod merges;
@@ -76,6 +77,7 @@ pub(crate) struct FleetMonitor {
     profile: MemberProfile,
     process_nonce: u64,
     table: MemberTable,
+    absences: absences::Absences,
     links: BTreeMap<LinkId, LinkState>,
     /// Whether the set of connected members may have changed since the last update.
     has_contact_changed: bool,

@@ -121,9 +121,10 @@ impl Replica {
             Method::MEMBER_SITES => {
                 (self.fleet).answer_member_sites_request(call.decode(env)?, context)
             }
-            Method::OLD_MEMBERS => self
-                .fleet
-                .answer_old_members_request(call.decode(env)?, context),
+            Method::OLD_MEMBERS => {
+                let has_quorum = self.confirmation.has_quorum(env.now());
+                (self.fleet).answer_old_members_request(call.decode(env)?, has_quorum, context)
+            }
             _ => call.send_failure(env),
         }
         Some(())
