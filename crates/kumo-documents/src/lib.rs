@@ -7,6 +7,7 @@ pub mod amendment;
 pub mod import;
 mod lists;
 mod names;
+pub mod orders;
 pub mod report;
 pub mod spreadsheet;
 pub mod stocktake;

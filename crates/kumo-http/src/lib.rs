@@ -32,6 +32,7 @@ mod missing_outcomes;
 mod names;
 mod openapi;
 mod operations;
+mod orders;
 mod periods;
 pub mod pinned_views;
 mod policies;
@@ -95,6 +96,9 @@ fn list_routes() -> OpenApiRouter<ApiState> {
         .routes(routes!(deliveries::list_deliveries))
         .routes(routes!(deliveries::get_delivery_note))
         .routes(routes!(deliveries::draft_closure))
+        .routes(routes!(orders::list_orders))
+        .routes(routes!(orders::suggest_order))
+        .routes(routes!(orders::draft_pick_list))
         .routes(routes!(stocktakes::get_stocktake_sheet))
         .routes(routes!(stocktakes::draft_stocktake))
         .routes(routes!(site_reports::draft_amendment))

@@ -10,7 +10,8 @@ use kumo_documents::amendment::{Amendment, AmendmentDraft, AmendmentRequest};
 use kumo_documents::collect_items;
 use kumo_documents::report::{self, REPORT_COLUMNS, ReportLine};
 use kumo_ledger::audit::{
-    CardLine, CardSearch, LotOutflows, LotSearch, MovementItem, PeriodSearch, TargetSearch,
+    CardLine, CardSearch, LotOutflows, LotSearch, MovementItem, PeriodItem, PeriodSearch,
+    TargetSearch,
 };
 use kumo_ledger::names::{clean_name, fold_lot};
 use kumo_ledger::query::{self, HandoffItem, PageRequest, StockItem};
@@ -29,7 +30,7 @@ use crate::read::{Cost, List, WithLengths, respond_from_scan, respond_from_view}
 use crate::request::{PageQuery, Parameters, ReadQuery, deserialize_from_text, parse_json};
 use crate::state::ApiState;
 
-const DEFAULT_REPORT_DURATION: SignedDuration = SignedDuration::from_hours(30 * 24);
+pub const DEFAULT_REPORT_DURATION: SignedDuration = SignedDuration::from_hours(30 * 24);
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -100,8 +101,7 @@ pub async fn get_site_report(
         )));
     }
     let times_ms = start.as_millisecond()..route.to.map_or(i64::MAX, |time| time.as_millisecond());
-    let (reader, mut totals, mut cursor) =
-        (read.open_view(&state).await?, Vec::new(), None::<String>);
+    let reader = read.open_view(&state).await?;
     let request = PageRequest {
         after: None,
         limit: 1,
@@ -115,23 +115,7 @@ pub async fn get_site_report(
     {
         site = route.site.clone();
     }
-    loop {
-        let request = PageRequest {
-            after: cursor.as_deref(),
-            limit: MAX_PAGE_LIMIT,
-        };
-        let page = read_page(
-            &state.node,
-            &reader,
-            PeriodSearch::new(Some(site.clone()), times_ms.clone(), request)?,
-        )
-        .await?;
-        totals.extend(page.items);
-        cursor = page.next;
-        if cursor.is_none() {
-            break;
-        }
-    }
+    let totals = read_site_totals(&state.node, &reader, &site, times_ms).await?;
     let (mut fleet, own_key) = (state.node.list_fleet().await?, state.node.public_key());
     fleet.retain(|state| state.member.roles.contains(Role::Writer));
     fleet.extend(
@@ -182,6 +166,29 @@ pub async fn get_site_report(
             })
         })
         .await
+}
+
+/// Returns the totals of every item of `site` in the period `times_ms`.
+pub async fn read_site_totals(
+    node: &Node,
+    reader: &ViewReader,
+    site: &str,
+    times_ms: std::ops::Range<i64>,
+) -> ApiResult<Vec<PeriodItem>> {
+    let (mut totals, mut cursor) = (Vec::new(), None::<String>);
+    loop {
+        let request = PageRequest {
+            after: cursor.as_deref(),
+            limit: MAX_PAGE_LIMIT,
+        };
+        let search = PeriodSearch::new(Some(site.to_owned()), times_ms.clone(), request)?;
+        let page = read_page(node, reader, search).await?;
+        totals.extend(page.items);
+        cursor = page.next;
+        if cursor.is_none() {
+            return Ok(totals);
+        }
+    }
 }
 
 /// Lists where a lot is, and who got it.

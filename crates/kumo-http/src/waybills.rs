@@ -57,7 +57,7 @@ pub async fn generate_shipment_code(
     Ok(Json(ShipmentCode { shipment }).into_response())
 }
 
-fn generate_code(state: &ApiState, reader: &ViewReader) -> String {
+pub fn generate_code(state: &ApiState, reader: &ViewReader) -> String {
     let periods = reader
         .chain()
         .get_periods_at(reader.chain().checkpoint_count());

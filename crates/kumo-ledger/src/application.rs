@@ -14,11 +14,13 @@ use crate::operation::{
     visit_operations, visit_operations_under,
 };
 use crate::rows::{
-    ConflictOrigin, DecisionRow, LossParts, ReceiptRow, StockRow, Table, TransitRow, decode_record,
+    ConflictOrigin, DecisionRow, LossParts, OrderRow, ReceiptRow, StockRow, Table, TransitRow,
+    decode_record,
 };
 use crate::rules::Executor;
 use crate::{
-    DEFAULT_RULES_VERSION, FIRST_PERIOD_RULES_VERSION, RULES_VERSION, RULES_VERSION_6, names, tag,
+    Addition, DEFAULT_RULES_VERSION, FIRST_PERIOD_RULES_VERSION, RULES_VERSION, RULES_VERSION_6,
+    names, tag,
 };
 
 /// The rules of stock, shipments, reservations, tasks and key-value rows.
@@ -197,6 +199,7 @@ impl Application for Ledger {
                     (movement.lines.iter().map(|line| line.quantity).sum(), None)
                 }
                 Action::Count(count) => (count.counted, None),
+                Action::ChangeOrder(change) => (change.lines.iter().map(|line| line.1).sum(), None),
                 Action::Reserve { quantity, .. } => (*quantity, None),
                 Action::Decide(decision) => (decision.id.index, Some(&decision.id.log.0[..])),
                 Action::CreateTask { title, .. } => (0, Some(*title)),
@@ -353,21 +356,24 @@ impl Application for Ledger {
     }
 
     fn list_expiring_prefixes(&self, rules_version: u32) -> &'static [u8] {
+        const PREFIXES: &[u8] = &[
+            Table::ConflictOrigin as u8,
+            Table::LossParts as u8,
+            Table::OutdatedWriter as u8,
+            Table::Receipts as u8,
+            Table::EndedWaybill as u8,
+            Table::Decision as u8,
+            EARLIER_TABLES[0],
+            Table::Transit as u8,
+            EARLIER_TABLES[1],
+            Table::Stock as u8,
+            EARLIER_TABLES[2],
+            Table::Order as u8,
+        ];
         match rules_version {
             ..FIRST_PERIOD_RULES_VERSION => &[],
-            _ => &[
-                Table::ConflictOrigin as u8,
-                Table::LossParts as u8,
-                Table::OutdatedWriter as u8,
-                Table::Receipts as u8,
-                Table::EndedWaybill as u8,
-                Table::Decision as u8,
-                EARLIER_TABLES[0],
-                Table::Transit as u8,
-                EARLIER_TABLES[1],
-                Table::Stock as u8,
-                EARLIER_TABLES[2],
-            ],
+            _ if Addition::Orders.is_in(rules_version) => PREFIXES,
+            _ => &PREFIXES[..PREFIXES.len() - 1],
         }
     }
 
@@ -390,6 +396,9 @@ impl Application for Ledger {
             }
             table if table == Table::Transit as u8 => {
                 TransitRow::decode(value).is_ok_and(|row| row.is_expired(period))
+            }
+            table if table == Table::Order as u8 => {
+                decode_record(value).is_ok_and(|row: OrderRow<'_>| row.is_expired(period))
             }
             table if table == Table::OutdatedWriter as u8 => {
                 decode_record(value).is_ok_and(|row_period: i64| row_period < period - 1)

@@ -105,6 +105,11 @@ const RECEIVED_LINES: Field = define_lines(&[
     define_optional("sent", tag::BALANCE, Kind::Amount { min: 1 }),
 ]);
 const PATCH: Field = VALUE.with_name("patch");
+const ORDER: Field = Field::new_name("order", tag::ORDER);
+const OPTIONAL_ORDER: Field = ORDER.into_optional();
+const ORDERED_LINES: Field = define_lines(&[ITEM, QUANTITY]);
+const APPROVED_LINES: Field =
+    define_lines(&[ITEM, Field::new("quantity", tag::QUANTITY, AMOUNT)]).into_optional();
 const CLOSES: Field = COMPLETED.with_name("closes");
 const PERIOD: Field = Field::new("period", tag::PERIOD, SIGNED);
 const RECONCILED_LINES: Field = define_lines(&[
@@ -231,10 +236,13 @@ const TYPES: &[OperationType] = &[
         .with_check(check_waybill_content),
     define_movement!("handoff.cancel", HANDOFF_CANCEL: [HANDOFF] INSTANCE; OBSERVED_HANDOFF),
     define_movement!("shipment.dispatch", SHIPMENT_DISPATCH:
-        [SHIPMENT FROM TO DISPATCHED_LINES WAYBILL COMPLETED OVERRIDE]),
+        [SHIPMENT FROM TO DISPATCHED_LINES WAYBILL OPTIONAL_ORDER COMPLETED OVERRIDE]),
     define_movement!("shipment.receive", SHIPMENT_RECEIVE: [SHIPMENT FROM TO SITE RECEIVED_LINES WAYBILL ADDITIONAL CLOSES] INSTANCE),
     define_type!("shipment.join", SHIPMENT_JOIN: SHIPMENT RECEIPT),
     define_type!("loss.acknowledge", LOSS_ACKNOWLEDGE: SITE ITEM LOT QUANTITY REASON; OBSERVED_RECEIPTS),
+    define_type!("order.create", ORDER_CREATE: SITE ORDER FROM ORDERED_LINES),
+    define_type!("order.approve", ORDER_APPROVE: SITE ORDER APPROVED_LINES),
+    define_type!("order.close", ORDER_CLOSE: SITE ORDER),
     define_type!("kv.put", KV_PUT: KEY VALUE),
     define_type!("kv.patch", KV_PATCH: KEY PATCH),
     define_type!("kv.delete", KV_DELETE: KEY),

@@ -33,9 +33,10 @@ pub(crate) fn list_member_names(bytes: &[u8]) -> Vec<String> {
 /// Returns the text of a field that holds a name. A key is a program's identifier, and stays exact.
 fn get_name<'a>((field_tag, value): (u8, Value<'a>)) -> Option<&'a str> {
     match (field_tag, value) {
-        (tag::SITE..=tag::OPERATOR | tag::HOLD..=tag::WAYBILL, Value::Bytes(bytes)) => {
-            str::from_utf8(bytes).ok()
-        }
+        (
+            tag::SITE..=tag::OPERATOR | tag::HOLD..=tag::WAYBILL | tag::ORDER,
+            Value::Bytes(bytes),
+        ) => str::from_utf8(bytes).ok(),
         _ => None,
     }
 }

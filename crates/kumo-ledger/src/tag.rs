@@ -28,6 +28,9 @@ pub const LAST_TYPE: u8 = ESCROW_TRANSFER;
 // `write_type` encodes them.
 pub use kumo_schema::{EXTENDED_TYPE, FIRST_EXTENDED_TYPE, TYPE, write_type};
 pub const KV_PATCH: u8 = 0x80;
+pub const ORDER_CREATE: u8 = 0x81;
+pub const ORDER_APPROVE: u8 = 0x82;
+pub const ORDER_CLOSE: u8 = 0x83;
 
 pub const ESCROW_REQUEST: u8 = 0xc0;
 pub const ESCROW_ACKNOWLEDGE: u8 = 0xc1;
@@ -67,6 +70,7 @@ pub const REASON: u8 = 0x50;
 pub const UNIT: u8 = 0x51;
 pub const BARCODE: u8 = 0x52;
 pub const WAYBILL: u8 = 0x53;
+pub const ORDER: u8 = 0x56;
 /// The stamps of protections that the writer had. It follows the entry's operations.
 pub const PROTECTIONS: u8 = 0x70;
 /// Evidence about the writer's clock. It may be an entry's last field, and the rules ignore it.

@@ -27,6 +27,8 @@ pub enum Addition {
     KnownProtections,
     /// The fields `sent`, `waybill` and `closes` of a receipt. Concurrent parts that add up to their dispatch flag nothing.
     Parts,
+    /// The field `order` of a dispatch, and the collection of ended orders.
+    Orders,
     /// A transit row has the time of its dispatch.
     DispatchTime,
     /// An outdated count that may have missed another subtracts no loss, and leaves that to the reconciler.
@@ -42,6 +44,7 @@ impl Addition {
             | Self::UnreservedAge
             | Self::KnownProtections
             | Self::Parts
+            | Self::Orders
             | Self::DispatchTime
             | Self::DeferredOutdatedCounts => RULES_VERSION_7,
         }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use kumo_ledger::audit::{DeliveryEntry, DeliveryLine};
-use kumo_ledger::query::{ConflictItem, ShipmentLine, StockChangeItem};
+use kumo_ledger::query::{ConflictItem, OrderedLine, ShipmentLine, StockChangeItem};
 use serde_json::Value;
 use serde_json::value::RawValue;
 
@@ -42,6 +42,15 @@ pub fn parse_cells(item: &RawValue) -> serde_json::Result<Value> {
             Ok((
                 name.to_owned(),
                 Vec::from_iter(lines.iter().map(describe_delivered_line))
+                    .join("; ")
+                    .into(),
+            ))
+        }
+        ("lines", text) if fields.contains_key("order") => {
+            let lines: Vec<_> = serde_json::from_str(text)?;
+            Ok((
+                name.to_owned(),
+                Vec::from_iter(lines.iter().map(describe_ordered_line))
                     .join("; ")
                     .into(),
             ))
@@ -127,6 +136,19 @@ fn describe_delivered_line(line: &DeliveryLine) -> String {
         line.item,
         line.lot,
         Vec::from_iter(figures).join(", ")
+    )
+}
+
+fn describe_ordered_line(line: &OrderedLine) -> String {
+    let OrderedLine {
+        item,
+        ordered,
+        approved,
+        dispatched,
+        remaining,
+    } = line;
+    format!(
+        "{item}: {ordered} ordered, {approved} approved, {dispatched} dispatched, {remaining} remaining"
     )
 }
 

@@ -65,6 +65,10 @@ pub const SHIPMENTS: List = List::new("/v1/shipments", &["shipment", "from", "to
         "dispatched_at",
         "lines",
     ]);
+pub const ORDERS: List = List::new(
+    "/v1/orders",
+    &["site", "order", "from", "state", "created_at", "lines"],
+);
 pub const DELIVERIES: List = List::new(
     "/v1/deliveries",
     &[

@@ -75,6 +75,8 @@ pub enum Command {
     Shipments(Connected<ListArguments<list::SiteFilter>>),
     /// List a site's shipments with their dates, receivers and differences, also the closed ones.
     Deliveries(Connected<ListArguments<list::DeliveryFilter>>),
+    /// List the orders that a site has placed or is asked for, with their remainders.
+    Orders(Connected<ListArguments<list::SiteFilter>>),
     /// List what was lost in transit.
     Losses(Connected<ListArguments<list::StockFilter>>),
     /// List the catalogue.
@@ -229,6 +231,7 @@ impl Command {
             Self::EarlyReceipts(command) => command.print(&list::EARLY_RECEIPTS, is_json),
             Self::Shipments(command) => command.print(&list::SHIPMENTS, is_json),
             Self::Deliveries(command) => command.print(&list::DELIVERIES, is_json),
+            Self::Orders(command) => command.print(&list::ORDERS, is_json),
             Self::Losses(command) => command.print(&list::LOSSES, is_json),
             Self::Items(command) => command.print(&list::ITEMS, is_json),
             Self::Sites(command) => command.print(&list::SITES, is_json),

@@ -35,6 +35,7 @@ mod members;
 mod mock_peer;
 mod names;
 mod operations;
+mod orders;
 mod outdated_backlog;
 mod packing_lists;
 mod policies;

@@ -3,7 +3,7 @@
 mod code;
 mod delivery_note;
 mod dispatch;
-mod page;
+pub(crate) mod page;
 mod photo;
 
 use std::collections::HashMap;

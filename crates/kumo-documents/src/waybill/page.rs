@@ -10,14 +10,14 @@ use qrcode::render::svg;
 /// The style of the page. The console, which allows no inline style, loads it as a file.
 pub const STYLE: &str = include_str!("waybill.css");
 
-pub(super) fn describe_site(rows: &dyn Rows, site: &str) -> Result<Html> {
+pub fn describe_site(rows: &dyn Rows, site: &str) -> Result<Html> {
     let name = query::get_site(rows, site)?
         .and_then(|entry| entry.name)
         .filter(|name| name != site);
     Ok(html! { bdi { (site) } @if let Some(name) = name { " (" bdi { (name) } ")" } })
 }
 
-pub(super) fn render_document(title: &str, content: Html) -> String {
+pub fn render_document(title: &str, content: Html) -> String {
     let page = html! {
         (DOCTYPE)
         html lang="en" {

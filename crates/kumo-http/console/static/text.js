@@ -262,6 +262,9 @@ export function describeOperation(source, subjects = {}) {
       operation.quantity === undefined
         ? `Amend a receipt to expect ${operation.expected} × ${describeItem(operation)}`
         : `Amend a line to ${goods}${target}`,
+    "order.create": `Order ${describeLines(operation.lines)} from ${from} for ${site}`,
+    "order.approve": `Approve the order ${isolateName(operation.order ?? "")} of ${site}`,
+    "order.close": `Close the order ${isolateName(operation.order ?? "")} of ${site}`,
     "kv.put": `Set the key ${isolateName(operation.key)}`,
     "kv.patch": `Change the key ${isolateName(operation.key)}`,
     "kv.delete": `Delete the key ${isolateName(operation.key)}`,

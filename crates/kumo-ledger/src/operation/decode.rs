@@ -10,7 +10,8 @@ use kumo_ledger_frozen::formats::{self as frozen, FieldReader, Prefix};
 use super::{
     Action, Amendment, Count, Decision, DecisionKind, EARLIER_RULES_PERIOD, HandoffEnd, Line,
     Lines, Malformed, Movement, MovementKind, MovementOptions, Mutation, Observed, Operation,
-    Policy, ReconcileLine, Shipment, SiteList, Target, TaskChange, ValueChange,
+    OrderChange, OrderStep, Policy, ReconcileLine, Shipment, SiteList, Target, TaskChange,
+    ValueChange,
 };
 use crate::rows::{EscrowRow, ItemRow, SiteRow, TransitLine};
 use crate::{
@@ -341,6 +342,9 @@ impl<'a, const CHECK_TEXT: bool> Decoder<'a, CHECK_TEXT> {
                     _ => ValueChange::Delete,
                 },
             }),
+            tag::ORDER_CREATE..=tag::ORDER_CLOSE => {
+                Action::ChangeOrder(self.read_order_change(type_tag)?)
+            }
             tag::KV_PATCH => Action::PatchValue {
                 key: self.read_name(tag::KEY)?,
                 patch: self.read_value()?,
@@ -520,6 +524,10 @@ impl<'a, const CHECK_TEXT: bool> Decoder<'a, CHECK_TEXT> {
             tag::STOCK_ISSUE..=tag::STOCK_ADJUST | tag::HANDOFF_OFFER | tag::SHIPMENT_DISPATCH
         );
         Ok(MovementOptions {
+            order: (type_tag == tag::SHIPMENT_DISPATCH
+                && self.has_added(Addition::Orders, tag::ORDER))
+            .then(|| self.read_name(tag::ORDER))
+            .transpose()?,
             is_first_expiring: type_tag == tag::STOCK_ISSUE && self.read_boolean(tag::BOOLEAN)?,
             is_additional: matches!(type_tag, tag::HANDOFF_ACCEPT | tag::SHIPMENT_RECEIVE)
                 && self.read_boolean(tag::BOOLEAN)?,
@@ -532,6 +540,35 @@ impl<'a, const CHECK_TEXT: bool> Decoder<'a, CHECK_TEXT> {
             reason: self.read_optional_name(tag::REASON)?,
             before_count: read_sites(self)?,
             requests_recount: self.read_boolean(tag::REQUESTS_RECOUNT)?,
+        })
+    }
+
+    fn read_order_change(&mut self, type_tag: u8) -> Result<OrderChange<'a>, Malformed> {
+        let (site, name) = (self.read_name(tag::SITE)?, self.read_name(tag::ORDER)?);
+        let (step, has_lines) = match type_tag {
+            tag::ORDER_CREATE => (
+                OrderStep::Create {
+                    supplier: self.read_name(tag::SITE)?,
+                },
+                true,
+            ),
+            tag::ORDER_APPROVE => (OrderStep::Approve, self.has_next(tag::LIST_LENGTH)),
+            _ => (OrderStep::Close, false),
+        };
+        let min_quantity = u64::from(type_tag == tag::ORDER_CREATE);
+        let lines = has_lines.then(|| {
+            read_lines(self, |reader| {
+                Ok((
+                    reader.read_name(tag::ITEM)?,
+                    reader.read_integer(tag::QUANTITY, min_quantity, MAX_QUANTITY)?,
+                ))
+            })
+        });
+        Ok(OrderChange {
+            site,
+            name,
+            step,
+            lines: lines.transpose()?.unwrap_or_default(),
         })
     }
 

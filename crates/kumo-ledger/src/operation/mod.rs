@@ -161,6 +161,7 @@ pub enum Action<'a> {
         title: &'a [u8],
     },
     ChangeTask(&'a [u8], TaskChange<'a>),
+    ChangeOrder(OrderChange<'a>),
     Mutate(Mutation<'a>),
     PatchValue {
         key: &'a [u8],
@@ -179,6 +180,28 @@ pub enum Action<'a> {
     Escrow(EscrowAction<'a>),
     /// Has no effect. Its entry carries evidence about the writer's clock.
     VerifyClock,
+}
+
+/// An operation on one order.
+#[derive(Clone)]
+pub struct OrderChange<'a> {
+    /// The site that gets the goods.
+    pub site: &'a [u8],
+    /// Its name for the order.
+    pub name: &'a [u8],
+    /// The operation's type.
+    pub step: OrderStep<'a>,
+    /// Each item, and the quantity that is ordered or approved.
+    pub lines: Vec<(&'a [u8], u64)>,
+}
+
+/// The type of an [`OrderChange`].
+#[derive(Clone, Copy)]
+#[allow(missing_docs)]
+pub enum OrderStep<'a> {
+    Create { supplier: &'a [u8] },
+    Approve,
+    Close,
 }
 
 /// A stocktake of one row.

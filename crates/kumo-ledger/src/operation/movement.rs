@@ -186,6 +186,8 @@ pub struct MovementOptions<'a> {
     pub requests_recount: bool,
     /// When the goods moved, in Unix seconds.
     pub occurred_at: Option<u64>,
+    /// The order of its destination that a dispatch serves.
+    pub order: Option<&'a [u8]>,
     /// Why they moved.
     pub reason: Option<&'a [u8]>,
     /// The sites whose last count includes the movement.

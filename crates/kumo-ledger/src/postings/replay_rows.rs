@@ -208,6 +208,7 @@ impl<'a> ReplayRows<'a> {
                 Loss,
                 LossParts,
                 Reservation,
+                Order,
                 Task,
                 Value,
                 Hold,

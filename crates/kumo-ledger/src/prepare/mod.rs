@@ -21,8 +21,8 @@ pub(crate) use self::escrow::{
 };
 pub(crate) use self::policy::is_limited_expiry_date;
 use crate::operation::{
-    Action, Instance, MovementKind, Observed, ObservedReceipts, Operation, Policy, TaskChange,
-    decode_operations, visit_entry,
+    Action, Instance, MovementKind, Observed, ObservedReceipts, Operation, OrderStep, Policy,
+    TaskChange, decode_operations, visit_entry,
 };
 use crate::rows::{Reservation, StockKey, Table, Task};
 use crate::rules::Executor;
@@ -205,6 +205,18 @@ impl Preparer<'_> {
             }
             Action::Escrow(action) => {
                 self.observe_escrow_action(action, input_counter, observed)?
+            }
+            Action::ChangeOrder(change) => {
+                if let OrderStep::Create { supplier } = change.step {
+                    self.check_name(Table::Site, supplier)?;
+                    for &(item, _) in &change.lines {
+                        self.check_stock_names(StockKey {
+                            site: change.site,
+                            item,
+                            lot: b"",
+                        })?;
+                    }
+                }
             }
             Action::ChangeTask(name, change) => self.observe_task(name, *change, observed),
             Action::ReleaseReservation(name) => {

@@ -6,6 +6,7 @@ mod conflicts;
 pub(crate) mod groups;
 mod held_lots;
 mod opened;
+mod orders;
 mod policies;
 pub(crate) mod preview;
 mod recount_reasons;
@@ -36,6 +37,7 @@ pub use self::groups::{
 };
 pub(crate) use self::held_lots::HeldLots;
 pub use self::opened::read_opened_rows;
+pub use self::orders::{OrderItem, OrderState, OrderedLine, get_order, list_orders};
 pub use self::policies::{
     CatalogueItem, HoldItem, LotItem, SiteItem, SiteRightsItem, get_item, get_lot, get_site,
     has_item_catalogue, is_site_allowed, list_holds, list_items, list_lots, list_site_rights,

@@ -8,6 +8,7 @@ mod demand;
 mod last_count;
 mod line_record;
 mod loss;
+mod order;
 mod parts;
 mod policy;
 mod receipt_digests;
@@ -30,6 +31,7 @@ pub use self::demand::{DemandRow, Offer, OwnSiteRow};
 pub(crate) use self::last_count::{LastCount, RECORDING_MARGIN_SECONDS, Recording};
 pub use self::line_record::{LastAcceptance, LastReceipt, LineRecord, PreviousTrip};
 pub use self::loss::LossParts;
+pub use self::order::{OrderLine, OrderRow};
 pub use self::parts::Parts;
 pub use self::policy::{
     EarlyStockRow, EscrowRow, HoldRow, ItemRow, LotRow, PolicyCounts, ProtectionRow, SiteRow,
@@ -114,6 +116,8 @@ pub enum Table {
     Stock = b's',
     /// By name: a [`Task`].
     Task = b't',
+    /// By the site that has ordered, and its name for the order: an [`OrderRow`].
+    Order = b'z',
 }
 
 impl Table {

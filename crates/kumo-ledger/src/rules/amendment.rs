@@ -244,6 +244,8 @@ impl Executor<'_> {
                 self.mark_amended_dispatch(slot);
             }
         }
+        self.post_to_order(new, 1);
+        self.post_to_order(old, -1);
         self.amend_losses(id, old, new);
         line_records
     }

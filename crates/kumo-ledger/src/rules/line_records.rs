@@ -113,6 +113,7 @@ impl Executor<'_> {
             (id, movement.options.occurred_at.or(time))
         });
         let records = self.post_transit(slot, name, dispatch, waybill, postings);
+        self.post_to_order(movement, 1);
         if !self.has_rules_6() {
             return;
         }
@@ -266,6 +267,7 @@ impl Executor<'_> {
             ..line
         });
         let records = self.post_transit(slot, name, None, operation.find_waybill(), postings);
+        self.post_to_order(movement, repost.sign);
         let is_dispatch = matches!(movement.kind, MovementKind::Dispatch(_));
         if repost.sign == 0 || !self.has_rules_6() {
             return;

@@ -13,6 +13,7 @@ mod keys;
 mod line_records;
 mod loss;
 mod movement;
+mod order;
 mod parts;
 mod policy;
 mod protection;
@@ -326,6 +327,7 @@ impl<'a> Executor<'a> {
             }
             Action::ReleaseReservation(name) => self.release_reservation(name, observed),
             Action::Mutate(mutation) => self.mutate_value(mutation),
+            Action::ChangeOrder(change) => self.change_order(change),
             Action::PatchValue { key, patch } => self.patch_value(key, patch),
             Action::Transact(conditions, mutations) => self.transact_values(conditions, mutations),
             Action::SetPolicy(policy) if self.is_statement(operation) => {

@@ -117,6 +117,7 @@ impl Executor<'_> {
             self.post_losses(self.context.id, movement, &operation.observed, 1);
             if let Some((slot, shipment)) = transit_slot.zip(movement.shipment()) {
                 self.check_transit(slot, shipment, movement, needs_transit);
+                self.check_order(movement);
                 if receipts.is_some()
                     && self.has_rules_6()
                     && !names_one_trip(shipment.name)

@@ -10,6 +10,7 @@ mod faults;
 mod fleet;
 mod index_batches;
 mod late_movements;
+mod orders;
 mod parts;
 mod scenarios;
 mod variances;

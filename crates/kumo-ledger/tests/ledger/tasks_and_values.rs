@@ -202,7 +202,11 @@ fn the_additions_of_rules_7_are_malformed_under_rules_6() {
     ];
     let receipts = fields.map(|fields| merge_objects(receipt.clone(), fields));
     let patch = json!({"type": "kv.patch", "key": "k", "patch": {}});
-    for operation in receipts.into_iter().chain([patch]) {
+    for operation in receipts.into_iter().chain([
+        patch,
+        json!({"type": "order.close", "site": "south", "order": "1"}),
+        json!({"type": "shipment.dispatch", "shipment": "s", "from": "north", "to": "south", "lines": [{"item": "rice", "quantity": 1}], "order": "1"}),
+    ]) {
         let bytes = kumo_ledger::parse_operation(operation.to_string().as_bytes()).unwrap();
         assert_eq!(kumo_ledger::get_required_rules_version(&bytes), 7);
         let mut view = View::with_version(6);
