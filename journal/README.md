@@ -113,6 +113,7 @@ directory and give it a line here. `scripts/check_links.py` checks that.
 - [Version 4 of the ledger's rules](ledger/ledger-rules-4.md)
 - [Ledger rules 5](ledger/ledger-rules-5.md)
 - [The bytes of rules version 5](ledger/rules-5-bytes.md)
+- [Ledger rules 7](ledger/rules-7.md): parts, closed shipments, patches and orders
 - [Legacy rows](ledger/legacy-rows.md): rows that history does not determine
 - [Periods and garbage collection](ledger/periods.md)
 - [What a device keeps of each delivery](ledger/receipt-rows.md)

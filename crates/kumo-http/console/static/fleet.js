@@ -65,7 +65,8 @@ function describeSite({ site, uplink }) {
   if (!uplink) return site ?? "";
   const days = uplink.days.filter((day) => day.byte_count > 0);
   const parts = days.map((day) => `${describeMegabytes(day.byte_count)} on ${day.date}.`);
-  if (uplink.budget_bytes_per_day !== null) parts.push(`Budget: ${describeMegabytes(uplink.budget_bytes_per_day)} a day.`);
+  if (uplink.budget_bytes_per_day !== null)
+    parts.push(`Budget: ${describeMegabytes(uplink.budget_bytes_per_day)} a day.`);
   return addDetail(site ?? "", parts.join(" "));
 }
 
