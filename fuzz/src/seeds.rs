@@ -33,7 +33,7 @@ use crate::peers::{ACTION_COUNT, METHOD_COUNT, action};
 use crate::recovery::{generate_choice_records, generate_lost_chain_bundles};
 
 /// Operations of every type, which apply in this order.
-pub(crate) const OPERATIONS: [&str; 19] = [
+pub(crate) const OPERATIONS: [&str; 21] = [
     r#"{"type":"stock.receive","site":"north","item":"rice","quantity":900,"note":"水","operator":"e\u0301"}"#,
     r#"{"type":"stock.reserve","reservation":"r","site":"north","item":"rice","quantity":9,"holder":"0"}"#,
     r#"{"type":"stock.issue","site":"north","item":"rice","lot":"","quantity":1,"reservation":"r"}"#,
