@@ -62,3 +62,6 @@ The third question is what limits the hubs' 250,000 entries per second: the wind
 for a core three times as long as it ran. The answer needs the 15 hubs' machines, but no camp's link: 300 devices share five machines.
 **That setup was wrong.** Camps on one machine reach each other, so they exchanged their backlogs during the outage, and filled its disk in the second run. In the first,
 unshaped downlinks made the hubs send 19 GB. It showed only that a hub's four cores are nearly all busy, and that its network thread then waits for one three times as long as it runs.
+
+The fourth question is whether steps, with the smallest backlogs first, overlap the download with the confirmation, and what then limits the merge.
+On 32 cores, five hubs have idle cores and 25 camps a quarter of the rows, so it needs the full size again.
