@@ -61,9 +61,11 @@ impl BundleViews {
 }
 
 impl SnapshotManager {
-    /// Returns the stored snapshot for an export, if it is intact.
+    /// Returns the stored snapshot for an export, if it is intact and no step has skipped the history after it.
     pub fn pin_snapshot(&mut self) -> Option<PinnedSnapshot> {
-        let snapshot = Arc::new(self.catalog.get_intact()?.clone());
+        let snapshot = (self.catalog.get_intact())
+            .filter(|snapshot| get_count(snapshot) >= self.catalog.step_count())?;
+        let snapshot = Arc::new(snapshot.clone());
         self.bundle_views.exports.push(Arc::downgrade(&snapshot));
         Some(snapshot)
     }
