@@ -174,6 +174,8 @@ impl Installation {
         (receiver, site_count): (&mut StepReceiver, Option<u64>),
     ) {
         let step_count = (receiver.store().pending().front()).map_or(0, |step| step.id().end_count);
+        // The view may get its next target only after the chain has passed a step.
+        let step_count = step_count.max(catalog.step_count());
         self.view
             .set_snapshot_count(catalog.get_intact_count().max(step_count));
         if !self.finish_installation(catalog, candidates, &mut context.env)

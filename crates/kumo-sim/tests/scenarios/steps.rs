@@ -176,7 +176,7 @@ fn a_site_gets_a_step_once_and_another_relay_continues_it() -> TestResult {
 }
 
 #[test]
-fn a_crash_at_any_call_of_a_step_keeps_the_own_receipt() -> TestResult {
+fn a_crash_at_any_call_of_a_step_keeps_the_own_receipt_and_needs_no_snapshot() -> TestResult {
     for (call_count, is_power_loss) in (0..30).map(|index| (4 * index + index % 3, index % 2 == 0))
     {
         let mut config = create_slow_config(1);
@@ -202,6 +202,12 @@ fn a_crash_at_any_call_of_a_step_keeps_the_own_receipt() -> TestResult {
         assert_eq!(
             find_receipt(&cluster, DEVICE, write),
             find_receipt(&cluster, 0, write),
+            "call {call_count}"
+        );
+        // A snapshot that the device builds comes later.
+        assert_eq!(
+            get_status(&cluster, DEVICE).snapshot_length,
+            0,
             "call {call_count}"
         );
         assert!(
