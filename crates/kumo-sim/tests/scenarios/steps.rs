@@ -177,8 +177,7 @@ fn a_site_gets_a_step_once_and_another_relay_continues_it() -> TestResult {
 
 #[test]
 fn a_crash_at_any_call_of_a_step_keeps_the_own_receipt_and_needs_no_snapshot() -> TestResult {
-    for (call_count, is_power_loss) in (0..30).map(|index| (4 * index + index % 3, index % 2 == 0))
-    {
+    for (call_count, is_power_loss) in (0..48).map(|index| (index / 2 + 4, index % 2 == 0)) {
         let mut config = create_slow_config(1);
         config.snapshots.replay_limits.margin_bytes = 0;
         let mut cluster = start_cluster_with(config)?;
