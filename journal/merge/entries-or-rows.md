@@ -68,4 +68,4 @@ The slowest fresh writes may be later, since a whole upload batch now precedes t
 
 At [full size](where-the-time-goes-0.5.0.md#what-stands-in-the-way), the intermediate snapshots cost a camp 3 MB, and did not shorten its last download.
 
-A hub sees only a camp's link. A camp whose link keeps up and whose processors do not still gets entries.
+A hub saw only a camp's link, so a camp whose processors lagged still got entries. [Steps of rows](steps.md) have replaced the intermediate snapshots, and cover that camp.
