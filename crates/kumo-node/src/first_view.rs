@@ -1,11 +1,15 @@
 //! Downloads the first view of a new member, so that it can work offline from then on.
 
-use std::net::Ipv4Addr;
+use std::net::{SocketAddr, TcpListener};
 use std::time::{Duration, Instant};
 
+use kumo_transport::LinkKind;
 use kumo_view::{Application, ViewKind, ViewReader};
 
-use crate::{DataDirectory, InvitationError, Node, NodeError, NodeOptions, Settings, Status};
+use crate::{
+    DEFAULT_LISTEN_ADDRESS, DataDirectory, InvitationError, Node, NodeError, NodeOptions, Settings,
+    Status,
+};
 
 /// How long the download may be without any link.
 const NO_LINK_TIMEOUT: Duration = Duration::from_secs(60);
@@ -13,6 +17,8 @@ const NO_LINK_TIMEOUT: Duration = Duration::from_secs(60);
 const ADDRESS_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long the download waits for the local index. The node's next start continues it.
 const LOCAL_INDEX_TIMEOUT: Duration = Duration::from_secs(15);
+/// A node that others of its site download from stops once it has sent them less than this many bytes in this time.
+const RELAY_IDLE_LIMIT: (u64, Duration) = (16 << 10, Duration::from_secs(2));
 const ADDRESS_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 const LINK_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -34,9 +40,8 @@ pub async fn download_first_view_with(
     application: impl Application,
     report_progress: impl Fn(&Status),
 ) -> Result<(), InvitationError> {
-    // The node only dials, because its listen address may not be configured yet.
     let settings = Settings {
-        listen: Some((Ipv4Addr::LOCALHOST, 0).into()),
+        listen: Some(choose_listen_address(directory)?),
         ..Settings::default()
     };
     let options = NodeOptions {
@@ -63,9 +68,35 @@ pub async fn download_first_view_with(
             )
             .await;
         }
+        finish_relaying(&node).await;
     }
     node.shutdown().await?;
     result
+}
+
+/// The node listens, so that devices that join together choose one relay. If another program has its port, mDNS announces a free one.
+fn choose_listen_address(directory: &DataDirectory) -> Result<SocketAddr, crate::SetupError> {
+    let address = (directory.read_settings()?.listen).unwrap_or(DEFAULT_LISTEN_ADDRESS);
+    Ok(match TcpListener::bind(address) {
+        Err(error) if error.kind() != std::io::ErrorKind::AddrNotAvailable => {
+            (address.ip(), 0).into()
+        }
+        _ => address,
+    })
+}
+
+/// Waits while other devices download from this one, since they would otherwise each continue over the uplink.
+async fn finish_relaying(node: &Node) {
+    let transport = node.transport();
+    let (mut sent_count, mut progress_at) = (transport.bytes_sent(), Instant::now());
+    while progress_at.elapsed() < RELAY_IDLE_LIMIT.1
+        && (transport.list_links().iter()).any(|link| link.kind == LinkKind::Downstream)
+    {
+        tokio::time::sleep(ADDRESS_CHECK_INTERVAL).await;
+        if transport.bytes_sent() >= sent_count + RELAY_IDLE_LIMIT.0 {
+            (sent_count, progress_at) = (transport.bytes_sent(), Instant::now());
+        }
+    }
 }
 
 async fn wait_for_membership(

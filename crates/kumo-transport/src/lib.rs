@@ -34,7 +34,7 @@ pub use config::{
     MAX_SITE_BYTES, ParsePeerError, PeerHint, TransportConfig, is_hub_site, parse_address,
     parse_peers_file,
 };
-pub use connection::Window;
+pub use connection::{SendBudget, Window};
 pub use enrolment::{EnrolmentRequest, MAX_ENROLMENT_BYTES, request_enrolment};
 pub use event::{Event, Permit};
 pub use handle::{StartError, Transport};

@@ -36,6 +36,9 @@ pub enum DialFailure {
     /// The peer answered, and refused the name of the protocol, which includes the database's tag.
     #[error("it belongs to another database, or runs a release that cannot connect")]
     OtherDatabase,
+    /// The peer answered, and does not know this node as a member.
+    #[error("it does not know this node as a member")]
+    NotMember,
     /// Any other error.
     #[error("{0}")]
     Other(String),
@@ -61,6 +64,6 @@ pub(crate) struct Statistics {
     pub timeout_count: AtomicU64,
     pub connection_count: AtomicU64,
     pub bulk_progress_count: AtomicU64,
-    /// Each configured address, with the cause if its last dial failed.
+    /// Each configured address and each hub that has refused this node, with the cause if its last dial failed.
     pub dial_failures: Mutex<BTreeMap<Address, Option<DialFailure>>>,
 }

@@ -155,6 +155,16 @@ impl TestNode {
             .args(arguments)
             .arg("--data-dir")
             .arg(self.data_directory());
+        if arguments.first() == Some(&"join") {
+            // The download runs a node, which would otherwise use the default port and the LAN.
+            let listen = format!("--listen={}", self.listen_address);
+            let flags = [
+                ("--listen", &listen[..]),
+                ("--no-discovery", "--no-discovery"),
+            ];
+            let missing = flags.iter().filter(|(name, _)| !arguments.contains(name));
+            command.args(missing.map(|(_, flag)| flag));
+        }
         command.env("XDG_RUNTIME_DIR", self.get_path(self.runtime_name));
         command.env("XDG_STATE_HOME", self.get_path("state"));
         command.envs(self.environment.clone());

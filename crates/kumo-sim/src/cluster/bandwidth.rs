@@ -1,7 +1,7 @@
 //! Sends the messages between sites through the links of [`Resources`](crate::Resources).
 //!
 //! All connections of a site share one first-in, first-out queue in each direction. The transport's own [`Window`]
-//! decides how many bulk bytes a connection puts there, and a control message waits behind all of them.
+//! and a hub's [`SendBudget`] decide how many bulk bytes a connection puts there, and a control message waits behind all of them.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use kumo_replica::Input;
 use kumo_sync::topology::{Lane, LinkId};
-use kumo_transport::Window;
+use kumo_transport::{SendBudget, Window};
 
 use super::events::{Event, ProcessEvent};
 use super::network::Packet;
@@ -24,9 +24,9 @@ const RETRANSMISSION_INTERVAL: Duration = Duration::from_millis(200);
 /// How often the receiver of an incomplete message reports its progress.
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
 
-/// When the upload queue and the download queue of each site become empty.
+/// When the upload queue and the download queue of each site become empty, and the budget of each hub.
 #[derive(Debug, Default)]
-pub(crate) struct SiteQueues(BTreeMap<usize, [Duration; 2]>);
+pub(crate) struct SiteQueues(BTreeMap<usize, [Duration; 2]>, BTreeMap<NodeId, SendBudget>);
 
 /// The sending state of one direction of a link.
 #[derive(Debug, Default)]
@@ -38,11 +38,14 @@ pub(crate) struct Sender {
     /// When the receiver got the start of that message, or last reported its progress.
     progress_at: Duration,
     pinged_at: Option<Duration>,
+    /// The time of the last [`Signal::Reservation`].
+    reserved_at: Option<Duration>,
 }
 
-/// The acknowledgment of the bytes that were sent to `end` of a link.
+/// The acknowledgment of the bytes that were sent to `end` of a link, or the time for more.
 #[derive(Debug)]
 pub(crate) enum Signal {
+    Reservation { end: usize },
     Ping { end: usize },
     Pong { end: usize, arrived_at: Duration },
 }
@@ -91,7 +94,9 @@ impl Cluster {
             _ if !self.can_connect(nodes[0], nodes[1]) => {
                 self.schedule_at(now + RETRANSMISSION_INTERVAL, Event::Signal(link, signal));
             }
+            Signal::Reservation { end } => self.write_bulk_messages(link, end),
             Signal::Ping { end } => {
+                (self.get_sender(link, 1 - end).window).charge_budget(now, 0);
                 let (time, arrived_at) = (self.occupy_path(nodes[end], nodes[1 - end], 0), now);
                 self.schedule_at(time, Event::Signal(link, Signal::Pong { end, arrived_at }));
             }
@@ -104,23 +109,24 @@ impl Cluster {
 
     fn get_sender(&mut self, link: LinkId, end: usize) -> &mut Sender {
         let state = self.network.links.get_mut(&link).expect("the link is open");
-        let sender = &mut state.senders[end];
+        let (node, sender) = (state.nodes[1 - end], &mut state.senders[end]);
+        if node < self.config.hub_count {
+            let budget = self.network.site_queues.1.entry(node).or_default();
+            sender.window.join_budget(budget, Duration::ZERO);
+        }
         sender.window.is_mesh = state.nodes.iter().all(|node| *node < self.config.hub_count);
         sender
     }
 
     /// Writes parts of the queued bulk messages while the window is open.
     fn write_bulk_messages(&mut self, link: LinkId, end: usize) {
-        let nodes = self.network.links[&link].nodes;
+        let (nodes, now) = (self.network.links[&link].nodes, self.now);
         while let sender = self.get_sender(link, end)
-            && sender.window.is_open()
             && let Some(bytes) = sender.bulk_messages.front().cloned()
+            && let Some(length) = sender.window.take_batch(now, bytes.len() - sender.offset)
         {
             let (offset, byte_count) = (sender.offset, bytes.len());
-            let length = sender
-                .window
-                .compute_batch_length()
-                .min(byte_count - offset);
+            let length = length.min(byte_count - offset);
             let time = self.write_bytes(link, end, length);
             let sender = self.get_sender(link, end);
             sender.offset += length;
@@ -138,6 +144,12 @@ impl Cluster {
                 }
             }
         }
+        let sender = self.get_sender(link, end);
+        if let Some(time) = sender.window.get_send_time()
+            && sender.reserved_at.replace(time) != Some(time)
+        {
+            self.schedule_at(time, Event::Signal(link, Signal::Reservation { end }));
+        }
     }
 
     /// Writes `byte_count` bytes and any due ping towards `end` of `link`, and returns when they arrive.
@@ -145,6 +157,7 @@ impl Cluster {
         let (nodes, now) = (self.network.links[&link].nodes, self.now);
         let time = self.occupy_path(nodes[1 - end], nodes[end], byte_count);
         let sender = self.get_sender(link, end);
+        sender.window.charge_budget(now, byte_count);
         if sender.window.record_sent(byte_count)
             || (sender.pinged_at).is_none_or(|pinged_at| now >= pinged_at + PING_INTERVAL)
         {

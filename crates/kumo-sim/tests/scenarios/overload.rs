@@ -146,8 +146,7 @@ fn a_delayed_view_is_found() -> TestResult {
 }
 
 #[test]
-#[should_panic(expected = "ControlFirst")]
-fn known_issue_votes_wait_behind_bulk_data_on_a_hub_with_4_mbit_per_second() {
+fn votes_overtake_bulk_data_on_a_hub_with_4_mbit_per_second() {
     let scenario = OverloadScenario {
         hub_upload_rate: 500_000,
         ..build_scenario()

@@ -277,6 +277,9 @@ impl Dialer {
                 Purpose::Mesh | Purpose::Site => true,
                 Purpose::Shortcut | Purpose::Neighbor | Purpose::Probe => false,
             };
+            if targets.by_address[&address].is_refusing {
+                targets.refusals.dialed_at = now;
+            }
             let started_at = now;
             self.dials.insert(
                 address.clone(),
@@ -311,6 +314,9 @@ impl Dialer {
         let best = candidates
             .map(|(address, target)| {
                 let mut time = target.get_retry_time(max_failure_delay).max(now);
+                if target.is_refusing && purpose != Purpose::Mesh {
+                    time = time.max(targets.refusals.get_dial_time(now));
+                }
                 // The relay rechecks such hubs, so the devices that search for it need not.
                 if purpose == Purpose::Hub
                     && !plan.is_relay

@@ -15,6 +15,7 @@ mod link_table;
 mod neighbors;
 mod preferences;
 mod probe_budget;
+mod refusals;
 mod route;
 mod search;
 mod stalled_peers;
@@ -164,6 +165,7 @@ impl Topology {
             self.update_site();
             self.targets.reclassify(&self.members);
             self.targets.forget_results(DialResult::Unrecognized);
+            self.targets.refusals = Default::default();
             if self.members.is_bootstrapping {
                 // The new members are empty devices that have just started, perhaps of this site.
                 self.targets.forget_results(DialResult::Failed);
@@ -289,6 +291,7 @@ impl Topology {
     pub fn handle_dial_failed(&mut self, now: Duration, address: &Address) {
         self.dialer.finish_dial(address);
         self.targets.record_result(now, address, DialResult::Failed);
+        self.set_refusing(now, address, false);
         self.schedule_update();
     }
 
@@ -309,6 +312,7 @@ impl Topology {
         let is_empty_peer = !status.is_enrolled;
         let is_first = state.received.replace(status).is_none();
         self.learn_route_addresses(link);
+        self.update_refusal(now, link);
         if is_first {
             self.delay_dials_after_unrecognized(now, link);
             if is_empty_peer {
@@ -336,6 +340,7 @@ impl Topology {
         let Some(state) = self.links.remove(link) else {
             return;
         };
+        self.update_refusal_after_close(now, &state);
         if state.kind.is_some() {
             self.actions.push_back(Action::LinkDown(link));
         }

@@ -34,6 +34,12 @@ impl Topology {
         })
     }
 
+    /// The addresses of the nodes that are known or assumed to be hubs.
+    pub fn iter_hub_addresses(&self) -> impl Iterator<Item = &Address> {
+        let targets = self.targets.iter_targets(false);
+        targets.filter_map(|(address, target)| target.is_hub.then_some(address))
+    }
+
     /// An address at which this node reaches the confirmer `key`.
     pub fn find_hub_address(&self, key: &PublicKey) -> Option<&Address> {
         let dialed = self.links.by_peer.get(key);

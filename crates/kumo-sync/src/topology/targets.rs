@@ -8,7 +8,7 @@ use std::{
 
 use kumo_log::PublicKey;
 
-use super::{Address, MemberSet, SiteId};
+use super::{Address, MemberSet, SiteId, refusals::Refusals};
 use crate::fetch::Backoff;
 
 /// The most unauthenticated addresses that are kept. The oldest is dropped first.
@@ -75,6 +75,8 @@ pub(super) struct Target {
     pub attempt_count: u32,
     pub last_result: Option<DialResult>,
     pub last_result_at: Duration,
+    /// Whether the last dial was answered by a node that does not accept this one.
+    pub is_refusing: bool,
     /// The order of probes: 0 for a node on the LAN, or a pseudorandom number that differs between nodes.
     pub shuffle_key: u64,
     pub proximity: Proximity,
@@ -143,6 +145,7 @@ pub(super) struct Targets {
     direct_addresses: BTreeSet<Address>,
     learned: BTreeMap<PublicKey, Address>,
     discovered: Vec<Address>,
+    pub refusals: Refusals,
     /// Whether new addresses are ignored.
     pub is_restricted: bool,
 }
@@ -157,6 +160,7 @@ impl Targets {
             by_address: BTreeMap::new(),
             learned: BTreeMap::new(),
             discovered: Vec::new(),
+            refusals: Refusals::default(),
         }
     }
 

@@ -162,3 +162,22 @@ fn a_device_leaves_a_stalled_relay_that_reports_its_hub_as_stalled() {
         assert_eq!(find_upstream(&network, device), Some(0));
     }
 }
+
+#[test]
+fn a_device_that_no_hub_knows_backs_off_and_connects_after_its_enrolment() {
+    // Such a device knows nobody before its enrolment, and everybody after its removal.
+    for knows_members in [false, true] {
+        let mut network = Network::start(0, 15, 1, 1);
+        let members = network.members.clone();
+        network.set_members(remove_members(&network, &[15]));
+        let own_members = knows_members.then(|| members.clone());
+        network.set_own_members(15, own_members.unwrap_or_default());
+        network.run_for(10 * MINUTE);
+        let handshake_count = network.handshake_count;
+        network.run_for(60 * MINUTE);
+        let hourly_count = network.handshake_count - handshake_count;
+        assert!(hourly_count <= 13, "{hourly_count} handshakes in an hour");
+        (0..15).for_each(|hub| network.set_own_members(hub, members.clone()));
+        network.run_until(305.0, |network| !network.nodes[15].links.is_empty());
+    }
+}

@@ -23,7 +23,7 @@ const MAX_DELAY: Duration = Duration::from_secs(20);
 /// How long the peer may be silent after messages were exchanged before it is pinged.
 const ACTIVE_PING_DELAY: Duration = Duration::from_millis(750);
 /// Only links between sites have a heartbeat interval of this length.
-const MIN_UPLINK_INTERVAL: Duration = Duration::from_secs(3);
+pub(super) const MIN_UPLINK_INTERVAL: Duration = Duration::from_secs(3);
 /// A timer that fires later than this shows that the machine is overloaded or was paused.
 const MAX_TIMER_DELAY: Duration = Duration::from_millis(100);
 /// How long a QUIC connection may be silent in the middle of a transfer, if its usual timeout is shorter. A new connection
@@ -35,6 +35,9 @@ const TRANSFER_THRESHOLD: (usize, Duration) = (24 << 10, Duration::from_secs(5))
 const MIN_OUTAGE_ROUND_TRIP: Duration = Duration::from_millis(100);
 /// The shortest time between keepalives to a QUIC peer that is late. They find the end of an outage.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(250);
+
+/// The longest queue of a thin link that delays the time when it is overdue.
+const MAX_QUEUE_DELAY: Duration = Duration::from_secs(4);
 
 /// Whether one end of a link may use [`METERED_INTERVALS`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -62,6 +65,8 @@ pub(super) struct Liveness {
     /// A decaying maximum of round trips and of this process's own scheduling delays.
     peak_delay: Duration,
     base_round_trip: Duration,
+    /// On a thin link, how long an answer may wait behind this end's own bytes.
+    queue_delay: Duration,
     /// On QUIC the peer's process acknowledges every packet, so all data acts as a ping.
     pub is_quic: bool,
     /// Whether the peer is the upstream peer and no confirmer.
@@ -93,6 +98,7 @@ impl Liveness {
             is_active: false,
             peak_delay: handshake_time.min(MAX_DELAY),
             base_round_trip: handshake_time,
+            queue_delay: Duration::ZERO,
             is_quic: false,
             is_to_relay: false,
             unacknowledged_since: None,
@@ -159,6 +165,10 @@ impl Liveness {
         }
     }
 
+    pub fn set_queue_delay(&mut self, delay: Duration) {
+        self.queue_delay = delay.min(MAX_QUEUE_DELAY);
+    }
+
     pub fn forget_transfer(&mut self) {
         self.transferring_until = Duration::ZERO;
     }
@@ -181,7 +191,8 @@ impl Liveness {
         };
         // After an outage, the peer resumes its transfer when the first keepalive arrives.
         let is_outage = self.is_transferring() && self.last_keepalive_at >= self.get_overdue_time();
-        let interval = KEEPALIVE_INTERVAL.max(self.peak_delay / 4) / (1 + u32::from(is_outage));
+        let interval = KEEPALIVE_INTERVAL.max((self.peak_delay + self.queue_delay) / 4)
+            / (1 + u32::from(is_outage));
         silent_since.max(self.last_keepalive_at) + interval
     }
 
@@ -287,7 +298,7 @@ impl Liveness {
             _ if self.interval < MIN_UPLINK_INTERVAL => self.get_failure_time(),
             Responsiveness::Responsive => self.get_overdue_time(),
             Responsiveness::Overdue => {
-                self.get_expected_time() + MIN_TIMEOUT / 2 + 2 * self.peak_delay
+                self.get_expected_time() + MIN_TIMEOUT / 2 + 2 * self.peak_delay + self.queue_delay
             }
         };
         let idle_duration = self.peer_interval.saturating_sub(MAX_HEARTBEAT_INTERVAL);
@@ -307,7 +318,8 @@ impl Liveness {
             RELAY_TRANSFER_TIMEOUT
         } else {
             MIN_TIMEOUT
-        } + 3 * self.peak_delay;
+        } + 3 * self.peak_delay
+            + self.queue_delay;
         if self.one_way_duration > Some(timeout) {
             return self.last_heard_at;
         }
@@ -331,7 +343,9 @@ impl Liveness {
         let expected_time = self
             .get_expected_time()
             .min(sent_at.unwrap_or(Duration::MAX));
-        (expected_time + self.peak_delay).max(self.last_heard_at + self.peak_delay / 2) + margin
+        (expected_time + self.peak_delay).max(self.last_heard_at + self.peak_delay / 2)
+            + margin
+            + self.queue_delay
     }
 
     fn get_expected_time(&self) -> Duration {

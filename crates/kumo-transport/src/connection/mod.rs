@@ -8,6 +8,7 @@ pub(crate) mod load;
 mod outbox;
 mod path_hint;
 mod read;
+mod send_budget;
 mod subflows;
 #[cfg(test)]
 mod tests;
@@ -55,11 +56,12 @@ use crate::{
     tls::Protocol,
 };
 use frame::Frame;
-use liveness::{Liveness, MeteredRole};
+use liveness::{Liveness, MIN_UPLINK_INTERVAL, MeteredRole};
 use load::{LoadMeter, SENT};
 use outbox::Outbox;
 use path_hint::PathMeter;
 use read::Reader;
+pub use send_budget::SendBudget;
 use subflows::{SEGMENT_READER, Subflows};
 pub use window::Window;
 use write::Writer;
@@ -79,6 +81,8 @@ pub(crate) struct Settings {
     pub is_to_other_site: bool,
     /// Whether this end asks for the long heartbeat interval of a link that has a budget.
     pub is_metered: bool,
+    /// Whether this end is a confirmer.
+    pub is_on_hub: bool,
     /// Whether this end dialed a confirmer and is none itself.
     pub is_to_hub: bool,
     /// Whether the peer is the upstream peer and no confirmer, whichever end dialed.
@@ -135,6 +139,8 @@ pub(crate) enum Report {
         bytes: Bytes,
     },
     SubflowFailed(SubflowId),
+    /// Whether one packet takes a noticeable time on this connection. It is reported when that changes.
+    Thinness(bool),
     /// See [`HubMeter::record_delays`](crate::hub_meter::HubMeter::record_delays).
     OneWayDelays([Option<f64>; 2]),
     /// The last report.
@@ -151,6 +157,8 @@ pub(crate) struct Resources {
     pub report: Reporter<(LinkId, Report)>,
     pub partial_messages: SharedPartialMessages,
     pub path_hint: SharedPathHint,
+    /// The budget of a hub, and the start of its clock.
+    pub send_budget: (SendBudget, Instant),
     pub unknown_key_budget: Arc<Semaphore>,
 }
 
@@ -174,6 +182,7 @@ pub(crate) struct Connection {
     is_ping_needed: bool,
     owed_pong_count: u32,
     last_ping_arrival: Duration,
+    last_timer_at: Duration,
     /// Frames without a message that wait to be sent.
     signals: Vec<Frame>,
     /// Present on a link to a hub.
@@ -181,6 +190,7 @@ pub(crate) struct Connection {
     /// What the engine was last told.
     responsiveness: Responsiveness,
     reported_rate: u64,
+    is_thin: bool,
     /// Whether the engine has yet to be told that this TCP path is long.
     may_upgrade: bool,
     settings: Settings,
@@ -217,10 +227,12 @@ impl Connection {
             is_ping_needed: true,
             owed_pong_count: 0,
             last_ping_arrival: Duration::ZERO,
+            last_timer_at: Duration::ZERO,
             signals: Vec::from_iter(hint.map(Frame::PathHint)),
             path_meter: settings.is_to_hub.then(PathMeter::default),
             responsiveness: Responsiveness::Responsive,
             reported_rate: 0,
+            is_thin: false,
             may_upgrade: true,
             settings,
         };
@@ -313,6 +325,11 @@ impl Connection {
         self.update_heartbeat();
         self.liveness.is_to_relay = settings.is_to_relay;
         self.window.is_mesh = settings.is_mesh;
+        self.window.is_uplink = settings.heartbeat_interval >= MIN_UPLINK_INTERVAL;
+        if settings.is_on_hub && !self.liveness.is_quic {
+            let (budget, clock_start) = &self.resources.send_budget;
+            (self.window).join_budget(budget, self.started_at - *clock_start);
+        }
         let budget = &self.resources.unknown_key_budget;
         for reader in &mut self.readers {
             reader.inbox.unknown_key_budget = settings.is_unknown_key.then(|| budget.clone());
@@ -364,11 +381,27 @@ impl Connection {
             true => silence_time,
             false => silence_time.min(self.get_ping_time()),
         };
-        let time = time.min(self.load.get_deadline());
+        // A reservation that is due waits for the socket, which wakes this task.
+        let send_time = (self.window.get_send_time()).filter(|time| *time > self.last_timer_at);
+        let time = time
+            .min(self.load.get_deadline())
+            .min(send_time.unwrap_or(Duration::MAX));
         self.started_at + time.min(self.liveness.get_keepalive_time())
     }
 
+    fn update_queue_delay(&mut self) {
+        let delay = match self.carrier.as_quic() {
+            Some(streams) => streams.get_thin_path_delay(),
+            None => self.window.get_thin_path_delay(),
+        };
+        self.liveness.set_queue_delay(delay.unwrap_or_default());
+        if std::mem::replace(&mut self.is_thin, delay.is_some()) != self.is_thin {
+            self.report(Report::Thinness(self.is_thin));
+        }
+    }
+
     fn update_last_heard(&mut self, now: Duration) {
+        self.update_queue_delay();
         let last_read_at = self.carrier.get_last_heard_time();
         let sent_at = self
             .carrier
@@ -388,6 +421,7 @@ impl Connection {
 
     fn handle_timer(&mut self, deadline: Instant) -> Result<(), LinkError> {
         let now = self.started_at.elapsed();
+        self.last_timer_at = now;
         self.update_last_heard(now);
         self.liveness.record_timer_delay(deadline.elapsed());
         if now >= self.liveness.get_failure_time() {
@@ -421,7 +455,7 @@ impl Connection {
 
     /// Writes and reads what is possible. Ready if either made progress.
     fn poll_io(&mut self, context: &mut Context<'_>) -> Poll<Result<(), LinkError>> {
-        let mut has_progress = false;
+        let (mut has_progress, send_time) = (false, self.window.get_send_time());
         if self.subflows.sender.is_some() || self.subflows.is_receiving {
             let now = self.started_at.elapsed();
             self.send_segments(now)?;
@@ -437,7 +471,8 @@ impl Connection {
             self.reported_rate = rate;
             self.report(Report::RateMeasured(rate));
         }
-        match has_progress || self.start_load_tick() {
+        // A new deadline needs a new timer.
+        match has_progress || self.window.get_send_time() != send_time || self.start_load_tick() {
             true => Poll::Ready(Ok(())),
             false => Poll::Pending,
         }

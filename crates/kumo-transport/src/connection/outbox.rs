@@ -57,6 +57,12 @@ impl Outbox {
         other
     }
 
+    /// At least the unsent bytes of the bulk messages, with their frames.
+    pub fn count_bulk_bytes(&self) -> usize {
+        let queue = &self.queues[Channel::Bulk as usize];
+        queue.byte_count - queue.offset.unwrap_or(0)
+    }
+
     pub fn has_bulk_messages(&self) -> bool {
         !self.queues[Channel::Bulk as usize].messages.is_empty()
     }

@@ -6,10 +6,18 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use super::path_hint::PathHint;
+use super::{
+    path_hint::PathHint,
+    send_budget::{BudgetShare, Passage, SendBudget},
+};
+use crate::quic::rate::MAX_THIN_RATE;
 
 const MIN_WINDOW_BYTES: u64 = 8 << 10;
 const INITIAL_WINDOW_BYTES: u64 = 32 << 10;
+/// An uplink's window until that has passed without a queue, and its smallest one. At 10 kbit/s they take 3.3 and 1.6 s.
+const THIN_WINDOW_BYTES: (u64, u64) = (4 << 10, 2 << 10);
+/// A shorter batch would consist mostly of headers.
+const MIN_BATCH_BYTES: u64 = 1 << 10;
 const MAX_WINDOW_BYTES: u64 = 16 << 20;
 /// The smallest window between distant hubs. Their links share an uplink, where a vote waits behind the sum of all windows.
 const MIN_MESH_WINDOW_BYTES: u64 = 16 << 10;
@@ -17,10 +25,12 @@ const MIN_MESH_WINDOW_BYTES: u64 = 16 << 10;
 const FAST_LINK_WINDOW_BYTES: u64 = 512 << 10;
 /// A link with a shorter round trip is a LAN.
 const MAX_LAN_ROUND_TRIP: Duration = Duration::from_millis(10);
+/// An uplink with such a round trip is one only once it has delivered this many bytes per second.
+const MIN_LAN_RATE: f64 = 2e6;
 /// Queueing that is allowed besides one round trip, for scheduling delays at both ends.
 const EXTRA_DELAY: Duration = Duration::from_millis(50);
 /// The most that the two ends' clocks are assumed to drift apart, in seconds per second.
-const MAX_CLOCK_DRIFT: f64 = 2e-4;
+pub(super) const MAX_CLOCK_DRIFT: f64 = 2e-4;
 /// Above this, a longer round trip with the smallest window is a slow link and not a longer path.
 const MAX_RAISED_ROUND_TRIP: Duration = Duration::from_secs(1);
 /// The number of pings per window of data.
@@ -33,6 +43,8 @@ struct Ping {
     sent_at: Duration,
     /// The bytes sent before this ping.
     offset: u64,
+    /// Present on a link between hubs.
+    passage: Option<Passage>,
     in_flight_count: u64,
     is_window_limited: bool,
 }
@@ -42,6 +54,14 @@ struct Ping {
 pub struct Window {
     /// Whether both ends are confirmers.
     pub is_mesh: bool,
+    /// Whether the peer is in another site, and no confirmer or the only one of the two.
+    pub(super) is_uplink: bool,
+    has_lan_rate: bool,
+    /// Whether more than that window has been in flight.
+    has_full_sample: bool,
+    /// Whether a thin link's window has passed without a queue.
+    has_passed_first_window: bool,
+    share: Option<BudgetShare>,
     pub(super) hint: PathHint,
     sent_count: u64,
     pinged_count: u64,
@@ -76,6 +96,18 @@ impl Window {
             .then(|| self.get_rate() as u64)
     }
 
+    /// Whether a full window has shown a rate at which each packet takes a noticeable time.
+    fn is_thin(&self) -> bool {
+        self.is_rate_known && !self.has_passed_first_window && self.get_rate() < MAX_THIN_RATE
+    }
+
+    /// On a thin link, how long the bytes in flight and one more batch take to pass it.
+    pub(super) fn get_thin_path_delay(&self) -> Option<Duration> {
+        let byte_count = self.sent_count - self.acknowledged_count + MIN_BATCH_BYTES;
+        (self.is_uplink && self.is_thin())
+            .then(|| Duration::from_secs_f64(byte_count as f64 / self.get_rate().max(1.0)))
+    }
+
     fn get_rate(&self) -> f64 {
         self.max_rates[0].max(self.max_rates[1])
     }
@@ -85,16 +117,25 @@ impl Window {
         let hinted_round_trip = Duration::from_millis(self.hint.round_trip_ms.into());
         let is_same_path = (self.base_round_trip).is_some_and(|base| base <= 2 * hinted_round_trip);
         let hinted_size = 2 * u64::from(self.hint.byte_count) * u64::from(is_same_path);
-        hinted_size.clamp(INITIAL_WINDOW_BYTES, FAST_LINK_WINDOW_BYTES)
+        let min_size = match self.is_uplink && !self.has_passed_first_window {
+            true => THIN_WINDOW_BYTES.0,
+            false => INITIAL_WINDOW_BYTES,
+        };
+        hinted_size.clamp(min_size, FAST_LINK_WINDOW_BYTES)
     }
 
     fn compute_size(&self) -> u64 {
         let base = self.base_round_trip.unwrap_or(MAX_LAN_ROUND_TRIP);
         let min_size = if base < MAX_LAN_ROUND_TRIP {
-            FAST_LINK_WINDOW_BYTES
+            match self.is_uplink && !self.has_lan_rate {
+                true => INITIAL_WINDOW_BYTES,
+                false => FAST_LINK_WINDOW_BYTES,
+            }
         } else if self.is_mesh {
             MIN_MESH_WINDOW_BYTES
-        } else if self.is_rate_known {
+        } else if self.is_uplink && self.is_thin() {
+            THIN_WINDOW_BYTES.1
+        } else if self.is_rate_known && (self.has_full_sample || !self.is_uplink) {
             MIN_WINDOW_BYTES
         } else {
             self.compute_initial_size()
@@ -121,7 +162,56 @@ impl Window {
     /// How many bytes to write at once. A TLS record is usable only once all of it has arrived,
     /// so slow links get small ones.
     pub fn compute_batch_length(&self) -> usize {
-        (self.compute_size() / PINGS_PER_WINDOW).min(MAX_BATCH_BYTES) as usize
+        (self.compute_size() / PINGS_PER_WINDOW).clamp(MIN_BATCH_BYTES, MAX_BATCH_BYTES) as usize
+    }
+
+    /// Makes this a connection of the hub that has `budget`. Its clock started at `clock_offset` on that of the budget.
+    pub fn join_budget(&mut self, budget: &SendBudget, clock_offset: Duration) {
+        (self.share).get_or_insert_with(|| BudgetShare::new(budget.clone(), clock_offset));
+    }
+
+    fn is_lan(&self) -> bool {
+        (self.base_round_trip).is_some_and(|base| base < MAX_LAN_ROUND_TRIP)
+    }
+
+    /// The hub's budget, unless the peer is on its LAN.
+    fn get_share(&mut self) -> Option<&mut BudgetShare> {
+        let is_lan = self.is_lan();
+        if is_lan {
+            self.share
+                .iter_mut()
+                .for_each(BudgetShare::cancel_reservation);
+        }
+        (self.share.as_mut()).filter(|_| !is_lan)
+    }
+
+    /// Returns how many of `queued_bytes` bulk bytes to write now. Otherwise call it again after a pong, or at [`Self::get_send_time`].
+    pub fn take_batch(&mut self, now: Duration, queued_bytes: usize) -> Option<usize> {
+        let length = self.compute_batch_length();
+        if !self.is_open() || queued_bytes == 0 {
+            self.share
+                .iter_mut()
+                .for_each(BudgetShare::cancel_reservation);
+            return None;
+        }
+        match self.get_share() {
+            Some(share) => share.take_batch(now, length.min(queued_bytes)),
+            None => Some(length),
+        }
+    }
+
+    /// When the hub's budget has room for the next batch, if one waits for that.
+    pub fn get_send_time(&self) -> Option<Duration> {
+        let is_lan = self.is_lan();
+        let share = (self.share.as_ref()).filter(|_| !is_lan)?;
+        share.get_send_time()
+    }
+
+    /// Counts a write, with any frames, against the hub's budget.
+    pub fn charge_budget(&mut self, now: Duration, byte_count: usize) {
+        if let Some(share) = self.get_share() {
+            share.record_sent(now, byte_count);
+        }
     }
 
     /// Counts sent bytes, and returns whether a ping must follow them.
@@ -136,6 +226,8 @@ impl Window {
         self.pings.push_back(Ping {
             sent_at: now,
             offset: self.sent_count,
+            passage: (self.share.as_ref().filter(|_| self.is_mesh))
+                .map(|share| share.start_passage(now)),
             in_flight_count: self.sent_count - self.acknowledged_count,
             is_window_limited: !self.is_open(),
         });
@@ -196,6 +288,7 @@ impl Window {
             .saturating_sub(ping.sent_at)
             .max(Duration::from_micros(10));
         let mut base = round_trip.min(self.base_round_trip.unwrap_or(round_trip));
+        let min_round_trip = base;
         let return_delay = self
             .measure_return_delay(now, peer_time)
             .min(round_trip - base);
@@ -206,6 +299,15 @@ impl Window {
             base = base.max(raised.min(MAX_RAISED_ROUND_TRIP));
         }
         self.base_round_trip = Some(base);
+        if let (Some(share), Some(passage)) = (self.get_share(), ping.passage) {
+            share.record_passage(
+                now,
+                Passage {
+                    arrived_at: peer_time,
+                    ..passage
+                },
+            );
+        }
         // Only a full window shows that the rate has fallen.
         if ping.is_window_limited && now >= self.period_end {
             self.max_rates = [0.0, self.max_rates[0]];
@@ -218,6 +320,16 @@ impl Window {
         let duration = round_trip - return_delay / 2 * u32::from(has_room);
         let rate = ping.in_flight_count as f64 / duration.as_secs_f64();
         self.max_rates[0] = self.max_rates[0].max(rate);
+        self.has_full_sample |= ping.in_flight_count > 2 * THIN_WINDOW_BYTES.0;
+        if ping.in_flight_count >= THIN_WINDOW_BYTES.0 * 3 / 4 {
+            let queue_delay = (round_trip - return_delay).saturating_sub(min_round_trip);
+            let is_fast = ping.in_flight_count as f64 > MAX_THIN_RATE * queue_delay.as_secs_f64();
+            self.has_passed_first_window =
+                is_fast || (self.has_passed_first_window && self.get_rate() >= MAX_THIN_RATE / 2.0);
+        }
+        // A shaper passes a small burst at any rate.
+        self.has_lan_rate |=
+            rate >= MIN_LAN_RATE && ping.in_flight_count >= INITIAL_WINDOW_BYTES / 2;
         Some(round_trip)
     }
 }
@@ -325,6 +437,25 @@ mod tests {
             let round_trip = Duration::from_millis(round_trip_ms);
             window.record_ping(Duration::ZERO);
             window.record_pong(round_trip, 1, round_trip / 2);
+            assert_eq!(window.compute_size(), expected_size);
+        }
+    }
+
+    #[test]
+    fn a_slow_uplink_with_a_short_round_trip_gets_no_lan_window() {
+        for (delay_ms, expected_size) in [(500, INITIAL_WINDOW_BYTES), (8, FAST_LINK_WINDOW_BYTES)]
+        {
+            let mut window = Window {
+                is_uplink: true,
+                ..Window::default()
+            };
+            let start = Duration::from_millis(1);
+            window.record_ping(Duration::ZERO);
+            window.record_pong(start, 1, start / 2);
+            window.record_sent(INITIAL_WINDOW_BYTES as usize);
+            window.record_ping(start);
+            let now = start + Duration::from_millis(delay_ms);
+            window.record_pong(now, 1, now - start / 2);
             assert_eq!(window.compute_size(), expected_size);
         }
     }

@@ -110,13 +110,19 @@ impl Connection {
             frame.encode(batch);
         }
         let (signal_length, is_quic) = (batch.len(), self.carrier.get_bulk_index() == BULK_STREAM);
+        let bulk_length = match is_quic {
+            true => None,
+            false => {
+                (self.window).take_batch(self.started_at.elapsed(), self.outbox.count_bulk_bytes())
+            }
+        };
         let batch_end = match is_quic {
             true => QUIC_BATCH_BYTES,
-            false => signal_length + self.window.compute_batch_length(),
+            false => signal_length + bulk_length.unwrap_or(self.window.compute_batch_length()),
         };
         while batch.len() < batch_end
             && let Some(channel) = self.outbox.find_next_channel()
-            && (channel != Channel::Bulk || (!is_quic && self.window.is_open()))
+            && (channel != Channel::Bulk || bulk_length.is_some())
         {
             self.append_frame(channel, batch_end, batch);
             if channel.precedes_bulk() {
@@ -129,6 +135,7 @@ impl Connection {
         }
         self.is_ping_needed |= !is_quic && self.window.record_sent(batch.len() - signal_length);
         if !batch.is_empty() || self.is_ping_needed {
+            (self.window).charge_budget(self.started_at.elapsed(), batch.len());
             self.append_due_ping(batch);
         }
         match self.window.unanswered_ping_count() > MAX_UNANSWERED_PINGS {

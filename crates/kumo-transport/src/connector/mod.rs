@@ -34,6 +34,11 @@ use race::RaceState;
 const MAX_INBOUND_HANDSHAKES: usize = 256;
 /// With more QUIC handshakes in progress, a client must first prove that it receives at its address.
 const MAX_UNVALIDATED_HANDSHAKES: usize = 64;
+/// On a thin link, one handshake takes seconds. A deferred one starts only if the preferred hub has failed to connect for this
+/// long after the link has returned, and for up to this much longer, which separates it from the other deferred ones.
+const DEFERRAL_DELAY: Duration = Duration::from_secs(12);
+/// A peer with a shorter round trip is not behind that link.
+const MIN_DEFERRED_ROUND_TRIP: Duration = Duration::from_millis(30);
 /// The pause between attempts to open the UDP port.
 const BIND_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// The pause after a failed `accept`, which usually means that no file descriptor is free.
@@ -154,6 +159,7 @@ impl Connector {
             is_urgent: false,
             tries_quic: false,
             is_uplink_down: false,
+            defers_handshake: false,
         };
         if let Ok(established) = self.dial(&address, options).await {
             (self.report_connection)((established, Some(address)));
@@ -187,6 +193,17 @@ impl Connector {
     pub async fn dial(&self, address: &Address, options: DialOptions) -> io::Result<Established> {
         // The state of a handshake is large, and most dials in flight never reach it, so it is boxed.
         let handshake = async {
+            if options.defers_handshake {
+                let socket = self.connect_socket(address, options.is_urgent).await?;
+                if socket.query_round_trip() < Some(MIN_DEFERRED_ROUND_TRIP) && !options.tries_quic
+                {
+                    return Ok(Box::pin(self.tls.connect(socket)).await?.into());
+                }
+                let is_remote = socket.query_round_trip() >= Some(MIN_DEFERRED_ROUND_TRIP);
+                drop(socket);
+                sleep(DEFERRAL_DELAY.mul_f64(1.0 + rand::random::<f64>()) * u32::from(is_remote))
+                    .await;
+            }
             if options.tries_quic {
                 return Box::pin(self.race_handshakes(address, options)).await;
             }
@@ -202,6 +219,8 @@ pub(crate) struct DialOptions {
     pub is_urgent: bool,
     pub tries_quic: bool,
     pub is_uplink_down: bool,
+    /// Whether the handshake with a remote peer waits for [`DEFERRAL_DELAY`] after its first answer.
+    pub defers_handshake: bool,
 }
 
 /// The dials in flight.
@@ -219,6 +238,10 @@ impl Dials {
             (dialed, result)
         });
         self.by_address.insert(address, TaskGuard(task));
+    }
+
+    pub fn list_addresses(&self) -> Vec<Address> {
+        self.by_address.keys().cloned().collect()
     }
 
     pub fn cancel(&mut self, address: &Address) {

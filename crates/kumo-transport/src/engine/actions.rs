@@ -7,10 +7,11 @@ use kumo_sync::topology::{Action, Address, LinkId, LinkKind};
 
 use super::Engine;
 use crate::{
-    Event, LinkInfo,
+    DialFailure, Event, LinkInfo,
     carrier::Established,
     connection::{Channel, Command},
     connector::DialOptions,
+    resolver::prefetch_address,
 };
 
 impl Engine {
@@ -19,6 +20,7 @@ impl Engine {
         while let Some(action) = self.topology.poll_action(now) {
             self.perform_action(action);
         }
+        self.saved_names.save_changes();
         self.update_uplinks(now);
         self.update_hub_rate(now);
         self.report_observed_keys(now);
@@ -32,15 +34,7 @@ impl Engine {
             Action::Dial { address, .. } if self.is_suspended => {
                 self.topology.handle_dial_failed(self.get_time(), &address)
             }
-            Action::Dial { address, is_urgent } => {
-                let tries_quic = self.may_use_quic(&address);
-                let options = DialOptions {
-                    is_urgent,
-                    tries_quic,
-                    is_uplink_down: self.topology.is_uplink_down(),
-                };
-                self.dials.start(&self.connector, address, options);
-            }
+            Action::Dial { address, is_urgent } => self.start_dial(address, is_urgent),
             Action::CancelDial(address) => self.dials.cancel(&address),
             Action::SendStatus(link, status) => {
                 let mut message = codec::encode(&status);
@@ -68,6 +62,23 @@ impl Engine {
         }
     }
 
+    /// Replaces any dial to `address` that is in flight.
+    pub(super) fn start_dial(&mut self, address: Address, is_urgent: bool) {
+        let tries_quic = self.may_use_quic(&address);
+        let is_last_hub = self.uplinks.is_thin_uplink_hub(&address);
+        let options = DialOptions {
+            is_urgent: match is_last_hub {
+                Some(is_last_hub) if self.topology.is_remote_hub(&address) => is_last_hub,
+                _ => is_urgent,
+            },
+            tries_quic,
+            // Repeated first packets of QUIC would fill a thin link.
+            is_uplink_down: self.topology.is_uplink_down() && is_last_hub.is_none(),
+            defers_handshake: is_last_hub == Some(false),
+        };
+        self.dials.start(&self.connector, address, options);
+    }
+
     fn report_link_up(&mut self, link: LinkId, peer: PublicKey, kind: LinkKind) {
         tracing::debug!(link = link.0, ?peer, ?kind, "link up");
         let state = &self.links[&link];
@@ -90,6 +101,7 @@ impl Engine {
         state.kind = Some(kind);
         if kind == LinkKind::Upstream && self.topology.members().confirmers.contains(&state.peer) {
             let transport = if state.is_quic { "QUIC" } else { "TCP" };
+            (self.topology.iter_hub_addresses()).for_each(prefetch_address);
             tracing::info!(link = link.0, hub = ?state.peer, transport, "uplink established");
         }
         let info = LinkInfo {
@@ -149,8 +161,34 @@ impl Engine {
                 if error.kind() == io::ErrorKind::TimedOut {
                     self.quic_backoff.record_dial_timeout();
                 }
-                self.topology.handle_dial_failed(self.get_time(), &address);
+                match DialFailure::from(&error) {
+                    DialFailure::OtherDatabase => {
+                        self.topology.handle_dial_refused(self.get_time(), &address)
+                    }
+                    _ => self.topology.handle_dial_failed(self.get_time(), &address),
+                }
             }
+        }
+    }
+
+    /// Records whether the peer that this node has dialed on `link` knows it as a member.
+    pub(super) fn record_refusal(&self, link: LinkId) {
+        let Some(address) = self
+            .links
+            .get(&link)
+            .and_then(|state| state.dialed.as_ref())
+        else {
+            return;
+        };
+        let failure = self
+            .topology
+            .is_refused(link)
+            .then_some(DialFailure::NotMember);
+        let mut failures = self.statistics.dial_failures.lock();
+        if failures.contains_key(address)
+            || (failure.is_some() && self.topology.is_remote_hub(address))
+        {
+            failures.insert(address.clone(), failure);
         }
     }
 }

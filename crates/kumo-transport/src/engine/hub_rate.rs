@@ -1,4 +1,4 @@
-//! Runs a hub's [`HubMeter`], and tells its camps of a slow uplink.
+//! Runs a hub's [`HubMeter`], pings for its send budget, and tells its camps of a slow uplink.
 
 use std::time::Duration;
 
@@ -14,6 +14,8 @@ use crate::{
 #[derive(Default)]
 pub(super) struct HubRate {
     pub meter: HubMeter,
+    /// The last ping for the send budget, and its link.
+    budget_ping: (Duration, Option<LinkId>),
     /// The measurement that the camps were last told.
     reported: Option<(u32, Duration)>,
 }
@@ -28,14 +30,34 @@ impl Engine {
             .is_some_and(|site| site != self.site || self.config.site.is_empty())
     }
 
+    /// When the send budget needs a ping, on the engine's clock.
+    pub(super) fn get_budget_ping_time(&self) -> Option<Duration> {
+        (self.resources.send_budget.0).get_ping_time(self.hub_rate.budget_ping.0)
+    }
+
+    /// The links to other hubs that pass this one's uplink.
+    fn list_mesh_links(&self) -> Vec<LinkId> {
+        let links = self
+            .links
+            .iter()
+            .filter(|(_, state)| state.kind == Some(LinkKind::Mesh));
+        (links.map(|(link, _)| *link))
+            .filter(|link| self.is_remote_link(*link))
+            .collect()
+    }
+
     pub(super) fn update_hub_rate(&mut self, now: Duration) {
+        if self.get_budget_ping_time().is_some_and(|time| time <= now) {
+            let previous = self.hub_rate.budget_ping.1;
+            let link = (self.list_mesh_links().into_iter())
+                .min_by_key(|link| (Some(*link) <= previous, *link));
+            self.hub_rate.budget_ping = (now, link);
+            link.inspect(|link| self.send_command(*link, Command::Ping));
+        }
         if self.get_hub_meter_deadline().is_none_or(|time| now < time) {
             return;
         }
-        let is_mesh = |link: &&LinkId| {
-            self.links[link].kind == Some(LinkKind::Mesh) && self.is_remote_link(**link)
-        };
-        let mesh_links = Vec::from_iter(self.links.keys().filter(is_mesh).copied());
+        let mesh_links = self.list_mesh_links();
         self.hub_rate.meter.handle_timeout(now, mesh_links.len());
         for link in mesh_links.into_iter().take(PINGED_LINK_COUNT) {
             self.send_command(link, Command::Ping);

@@ -22,6 +22,8 @@ const LOCAL_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(1_250);
 const UPLINK_HEARTBEAT_INTERVAL: Duration = Duration::from_secs(3);
 /// How much longer the accepting end waits, so that on an idle link it only answers.
 const ACCEPTOR_HEARTBEAT_DELAY: Duration = Duration::from_millis(500);
+/// The packets of a handshake take longer than this on a thin link, besides its round trip.
+const MAX_FAST_HANDSHAKE_TIME: Duration = Duration::from_millis(800);
 
 impl Engine {
     pub(super) fn add_link(&mut self, session: Established, dialed: Option<Address>) {
@@ -54,6 +56,9 @@ impl Engine {
             has_sent_status: false,
             is_silent: false,
             is_overdue: false,
+            is_thin: false,
+            is_fast: session.handshake_time < MAX_FAST_HANDSHAKE_TIME,
+            announced_thinness: false,
             opened_at: self.get_time(),
             local_ip: session.local_ip,
             remote_address: session.remote_address,
@@ -137,6 +142,7 @@ impl Engine {
             is_metered: self.uplinks.is_metered && is_to_hub && is_to_other_site,
             heartbeat_interval: interval + ACCEPTOR_HEARTBEAT_DELAY * u32::from(!is_outbound),
             is_mesh,
+            is_on_hub: self.is_confirmer(),
             is_to_hub,
             is_to_relay: kind == Some(LinkKind::Upstream) && !members.confirmers.contains(&peer),
             reports_load: kind.is_some()

@@ -43,6 +43,7 @@ use crate::{
     is_hub_site,
     listener::InterfaceChange,
     multipath::message::SubflowKey,
+    resolver::SavedNames,
     resume::{NonMemberMessages, PartialMessages},
     socket::is_assigned,
     statistics::Statistics,
@@ -101,6 +102,11 @@ struct Link {
     has_sent_status: bool,
     is_silent: bool,
     is_overdue: bool,
+    is_thin: bool,
+    /// Whether it has delivered more than a thin link can, or its handshake was short.
+    is_fast: bool,
+    /// What the peer was told in [`UplinkMessage::Thinness`](crate::multipath::message::UplinkMessage::Thinness).
+    announced_thinness: bool,
     opened_at: Duration,
     local_ip: Option<IpAddr>,
     remote_address: SocketAddr,
@@ -124,6 +130,7 @@ pub(crate) struct Engine {
     started_at: Instant,
     topology: Topology,
     gossip: Gossip,
+    saved_names: SavedNames,
     process_nonce: [u8; 8],
     clones: CloneDetector,
     reported_keys: ObservedKeys,
@@ -173,10 +180,12 @@ impl Engine {
         if config.configured_peers_only {
             topology.restrict_addresses();
         }
+        let started_at = Instant::now();
         let mut engine = Self {
             site,
-            started_at: Instant::now(),
+            started_at,
             gossip: Gossip::open(&config, &mut topology),
+            saved_names: SavedNames::load(config.address_file.as_deref()),
             is_disk_full: topology.members().is_disk_full,
             is_disk_blocked: false,
             topology,
@@ -195,6 +204,7 @@ impl Engine {
                     PartialMessages::open(config.partial_message_directory.clone()).into(),
                 ),
                 path_hint: SharedPathHint::default(),
+                send_budget: (Default::default(), started_at),
                 unknown_key_budget: Arc::new(Semaphore::new(UNKNOWN_KEY_BUDGET_BYTES)),
             },
             connector,
@@ -229,6 +239,7 @@ impl Engine {
             let deadlines = [
                 self.topology.next_deadline(),
                 self.gossip.next_deadline(),
+                self.get_budget_ping_time(),
                 self.get_hub_meter_deadline(),
                 self.uplinks.planner.next_deadline(),
                 self.clones.next_deadline(),

@@ -10,6 +10,7 @@ use super::{Engine, Link, subflows::Owner};
 use crate::{
     Event, Permit,
     connection::{Channel, Command, LinkError, Report},
+    quic::rate::MAX_THIN_RATE,
     resume::PartialMessage,
 };
 
@@ -21,10 +22,25 @@ impl Engine {
         match report {
             Report::Loads(duration, loads) => {
                 let now = self.get_time();
+                let byte_count = loads
+                    .iter()
+                    .flat_map(|load| load.byte_counts.values())
+                    .max();
+                if byte_count.is_some_and(|count| {
+                    *count as f64 > 2.0 * MAX_THIN_RATE * duration.as_secs_f64()
+                }) && let Some(state) = self.links.get_mut(&link).filter(|state| !state.is_fast)
+                {
+                    (state.is_fast, self.uplinks.is_outdated) = (true, true);
+                }
                 if self.uplinks.link == Some(link) {
                     (self.uplinks.planner).record_loads(now, duration, &loads);
                 } else if self.is_confirmer() && self.is_remote_link(link) {
                     self.hub_rate.meter.record_loads(now, &loads);
+                }
+            }
+            Report::Thinness(is_thin) => {
+                if let Some(state) = self.links.get_mut(&link) {
+                    (state.is_thin, self.uplinks.is_outdated) = (is_thin, true);
                 }
             }
             Report::OneWayDelays(delays) => {
@@ -104,6 +120,7 @@ impl Engine {
                     self.handle_process_report(link, codec::decode("process report", rest)?);
                 }
                 self.topology.handle_status(self.get_time(), link, status);
+                self.record_refusal(link);
                 self.refresh_link(link);
                 return Ok(());
             }

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use kumo_log::{DecodeError, PublicKey, codec};
-use kumo_sync::topology::{LinkId, LinkKind};
+use kumo_sync::topology::{Address, LinkId, LinkKind};
 
-use super::{Engine, Input, subflows::Owner};
+use super::{Engine, Input, Link, subflows::Owner};
 use crate::{
     connection::{Channel, Command},
     multipath::{
@@ -25,12 +25,19 @@ pub(super) struct Uplinks {
     pub is_outdated: bool,
     /// Whether this node's uplink has a budget. It then carries no probes and no subflows.
     pub is_metered: bool,
+    /// Set if the site's last uplink was thin, with its hub if it was this node's.
+    thin_uplink: Option<Option<Address>>,
     /// The device that was last asked to become the relay.
     successor: Option<PublicKey>,
     probe_task: Option<TaskGuard>,
 }
 
 impl Uplinks {
+    /// After a thin uplink, whether `address` is its hub. Any other dial then leaves the first seconds of a contact to that one.
+    pub fn is_thin_uplink_hub(&self, address: &Address) -> Option<bool> {
+        (self.thin_uplink.as_ref()).map(|hub| hub.as_ref() == Some(address))
+    }
+
     pub fn get_carrier(&self, link: LinkId, id: SubflowId) -> Option<Carrier> {
         (self.planner.get_carrier(id)).filter(|_| self.link == Some(link))
     }
@@ -40,10 +47,43 @@ impl Engine {
     pub(super) fn update_uplinks(&mut self, now: Duration) {
         if std::mem::take(&mut self.uplinks.is_outdated) {
             self.describe_links(now);
+            self.update_thinness();
         }
         while let Some(action) = self.uplinks.planner.poll_action(now) {
             tracing::debug!(?action, "uplink planner");
             self.perform_uplink_action(action);
+        }
+    }
+
+    fn set_thin_uplink(&mut self, thin_uplink: Option<Option<Address>>) {
+        if std::mem::replace(&mut self.uplinks.thin_uplink, thin_uplink).is_none()
+            && self.uplinks.thin_uplink.is_some()
+        {
+            for address in self.dials.list_addresses() {
+                self.start_dial(address, false);
+            }
+        }
+    }
+
+    fn update_thinness(&mut self) {
+        // On a thin link, other handshakes can delay the hub's first status for longer than a contact lasts.
+        let is_uplink =
+            |state: &&Link| state.kind == Some(LinkKind::Upstream) && state.settings.is_to_hub;
+        let Some(state) = self.links.values().find(is_uplink) else {
+            return;
+        };
+        // A link that has carried little does not show that the uplink has become faster.
+        let is_thin = state.is_thin || (self.uplinks.thin_uplink.is_some() && !state.is_fast);
+        self.set_thin_uplink(is_thin.then(|| state.dialed.clone()));
+        let links = self.links.keys().copied();
+        for link in
+            Vec::from_iter(links.filter(|link| self.is_site_link(*link, LinkKind::Downstream)))
+        {
+            if let Some(state) = self.links.get_mut(&link)
+                && std::mem::replace(&mut state.announced_thinness, is_thin) != is_thin
+            {
+                self.send_uplink_message(link, &UplinkMessage::Thinness { is_thin });
+            }
         }
     }
 
@@ -266,7 +306,11 @@ impl Engine {
                 self.topology.yield_uplink(now);
             }
             UplinkMessage::HubRate { rate } => self.topology.set_hub_rate(now, link, rate),
+            UplinkMessage::Thinness { is_thin } if self.is_site_link(link, LinkKind::Upstream) => {
+                self.set_thin_uplink(is_thin.then_some(None));
+            }
             UplinkMessage::Probe { .. }
+            | UplinkMessage::Thinness { .. }
             | UplinkMessage::Opened { .. }
             | UplinkMessage::TakeOver { .. }
             | UplinkMessage::TakingOver => {}

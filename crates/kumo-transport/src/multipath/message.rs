@@ -42,6 +42,8 @@ pub(crate) enum UplinkMessage {
     TakingOver,
     /// From a hub: the bytes per second of its own uplink, while that is slow.
     HubRate { rate: Option<u32> },
+    /// From a relay: whether its last uplink was thin, so that handshakes would take much of a short contact.
+    Thinness { is_thin: bool },
 }
 
 /// The first message of a subflow's connection.

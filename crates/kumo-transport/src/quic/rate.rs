@@ -10,6 +10,12 @@ use std::collections::VecDeque;
 pub(super) const PACKET_BYTES: f64 = 1200.0;
 const INITIAL_WINDOW_BYTES: f64 = 32_768.0;
 const MIN_WINDOW_BYTES: f64 = 6.0 * PACKET_BYTES;
+/// On a thin path, one packet takes over a tenth of a second.
+pub(crate) const MAX_THIN_RATE: f64 = 10e3;
+/// A path is assumed to be thin if full packets have this round trip, or take this much longer than small ones.
+const THIN_ROUND_TRIPS: (f64, f64) = (1.45, 0.3);
+/// The first and the smallest window of such a path. The usual first one takes 26 s at 10 kbit/s.
+const THIN_WINDOW_BYTES: f64 = 3.5 * PACKET_BYTES;
 pub(super) const MAX_WINDOW_BYTES: u32 = 12 << 20;
 /// Startup can lose every other packet of a window, and noq closes a stream that has 1,024 gaps.
 const MAX_STARTUP_WINDOW_BYTES: f64 = 1_900.0 * PACKET_BYTES;
@@ -90,6 +96,8 @@ impl ExpiringMinimum {
 pub(crate) struct RateController {
     pub sent_bytes: f64,
     base_round_trip: ExpiringMinimum,
+    /// The shortest round trip of a full packet.
+    full_packet_round_trip: Option<f64>,
     /// The time from a probe to its report.
     feedback_delay: f64,
     queue_delay: f64,
@@ -130,7 +138,7 @@ impl RateController {
     pub fn get_delivery_rate(&self) -> f64 {
         match self.gain {
             Some(_) => self.delivery_rate.max(MIN_RATE),
-            None => (self.delivery_rate).max(INITIAL_WINDOW_BYTES / self.get_round_trip()),
+            None => (self.delivery_rate).max(self.get_initial_window() / self.get_round_trip()),
         }
     }
 
@@ -143,6 +151,26 @@ impl RateController {
             _ => MIN_BURST_RATE,
         };
         (self.delivery_rate > min_rate).then(|| self.get_delivery_rate())
+    }
+
+    /// Whether the rate is below [`MAX_THIN_RATE`]. During startup, the round trips of the handshake's packets decide.
+    pub fn is_thin(&self) -> bool {
+        let is_long = |round_trip: f64| {
+            round_trip
+                >= THIN_ROUND_TRIPS
+                    .0
+                    .min(self.get_round_trip() + THIN_ROUND_TRIPS.1)
+        };
+        self.delivery_rate < MAX_THIN_RATE
+            && (self.gain.is_some() || self.full_packet_round_trip.is_some_and(is_long))
+    }
+
+    fn get_initial_window(&self) -> f64 {
+        if self.is_thin() {
+            THIN_WINDOW_BYTES
+        } else {
+            INITIAL_WINDOW_BYTES
+        }
     }
 
     pub fn is_in_startup(&self) -> bool {
@@ -159,7 +187,9 @@ impl RateController {
         match self.gain {
             Some(gain) => (gain * rate).max(self.compute_competitive_rate()),
             None if self.lossy_round_count > 0 => 1.5 * rate,
-            None => STARTUP_GAIN * rate.max(2.0 * INITIAL_WINDOW_BYTES / self.get_round_trip()),
+            None => {
+                STARTUP_GAIN * rate.max(2.0 * self.get_initial_window() / self.get_round_trip())
+            }
         }
     }
 
@@ -173,11 +203,16 @@ impl RateController {
                 (self.delivery_rate * duration).max(1.25 * competitive_window)
             }
             None => (self.delivery_rate * (1.25 * round_trip + MIN_ROUND_TRIP))
-                .clamp(INITIAL_WINDOW_BYTES, MAX_STARTUP_WINDOW_BYTES),
+                .clamp(self.get_initial_window(), MAX_STARTUP_WINDOW_BYTES),
         };
         let max_window = (MAX_LONG_PATH_RATE * self.get_round_trip())
             .clamp(MAX_STARTUP_WINDOW_BYTES, MAX_WINDOW_BYTES.into());
-        window.clamp(MIN_WINDOW_BYTES, max_window) as u64
+        let min_window = if self.is_thin() {
+            THIN_WINDOW_BYTES
+        } else {
+            MIN_WINDOW_BYTES
+        };
+        window.clamp(min_window, max_window) as u64
     }
 
     /// The bytes between two probes.
@@ -221,6 +256,10 @@ impl RateController {
         {
             // The path has become longer, and the old base delay would show a queue for two more periods.
             self.base_delay = ExpiringMinimum::default();
+        }
+        if byte_count > 0.75 * PACKET_BYTES {
+            self.full_packet_round_trip =
+                Some(round_trip.min(self.full_packet_round_trip.unwrap_or(round_trip)));
         }
         self.round.acknowledged_bytes += byte_count;
         if sent_at > self.round.started_at && now > self.round.started_at + MIN_ROUND_TRIP {

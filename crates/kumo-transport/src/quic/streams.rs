@@ -18,7 +18,7 @@ use super::{
     datagram,
     parity::MAX_PARITY_ROWS,
     path::SharedPath,
-    rate::MAX_WINDOW_BYTES,
+    rate::{MAX_WINDOW_BYTES, PACKET_BYTES},
     receiver::StreamReceiver,
     repair::{StreamTail, send_parity},
 };
@@ -117,6 +117,14 @@ impl QuicStreams {
     /// The smoothed round trip, with the present queues.
     pub fn get_packet_round_trip(&self) -> Option<Duration> {
         self.connection.rtt(noq::PathId::ZERO)
+    }
+
+    /// On a thin path, how long the bytes in flight and one more packet take to pass it.
+    pub fn get_thin_path_delay(&self) -> Option<Duration> {
+        let state = self.path.state.lock();
+        let seconds =
+            (state.in_flight_bytes as f64 + PACKET_BYTES) / state.controller.get_delivery_rate();
+        (state.controller.is_thin()).then(|| Duration::from_secs_f64(seconds))
     }
 
     /// The bytes that the peer has acknowledged, and those in flight.

@@ -44,11 +44,13 @@ impl End {
             is_to_hub,
             is_to_relay: false,
             reports_load: false,
+            is_on_hub: false,
             is_unknown_key: false,
         };
         let resources = Resources {
             report: Arc::new(move |(_, report)| drop(sender.send(report))),
             partial_messages: Arc::default(),
+            send_budget: (Default::default(), Instant::now()),
             path_hint: Default::default(),
             unknown_key_budget: Arc::new(Semaphore::new(0)),
         };
