@@ -217,6 +217,7 @@ impl ClusterConfig {
             retained_bytes: SnapshotConfig::default().retained_bytes,
             reserved_bytes: 0,
             uses_steps: true,
+            step_copy_delay_per_row: Duration::from_millis(20),
             step_overhead_bytes: 0,
             replay_limits: ReplayLimits {
                 margin_bytes: 0,

@@ -95,6 +95,8 @@ pub(crate) struct Inbox {
     pub commands: VecDeque<Command>,
     /// See [`ViewHandle::set_snapshot_count`].
     pub snapshot_count: u64,
+    /// See [`ViewHandle::set_final_flush_skipped`].
+    pub is_final_flush_skipped: bool,
     pub legacy_input: LegacyInput,
     /// The sync that makes `target` and every local write so far durable.
     pub sync_number: u64,
@@ -506,6 +508,11 @@ impl ViewHandle {
     /// that, is kept: an earlier process may have installed a snapshot, and died before its chain followed.
     pub fn set_snapshot_count(&self, checkpoint_count: u64) {
         self.shared.inbox.lock().snapshot_count = checkpoint_count;
+    }
+
+    /// Says whether a clean shutdown leaves the store where it is, so that the next process can capture the rows from there on.
+    pub fn set_final_flush_skipped(&self, is_skipped: bool) {
+        self.shared.inbox.lock().is_final_flush_skipped = is_skipped;
     }
 
     /// Writes `part` of a snapshot ahead of [`Self::install_snapshot`], which is then quick. The view does not

@@ -24,6 +24,8 @@ pub(crate) enum RecordKind {
     ChosenChain = b'x',
     /// The certified snapshot that this node is downloading.
     DownloadTarget = b'S',
+    /// The certified snapshot that this device has yet to build after a step.
+    BuildTarget = b's',
     /// A batch with one branch of a forked log, by the log's id.
     ForkEvidence = b'f',
     /// The wall-clock time at which the node last had a route to a confirmer.

@@ -35,8 +35,8 @@ const COPIES_PER_VIEW_INTERVAL: u64 = 4;
 /// of its own awaits it. It is less than the time for which a subscriber waits for the end of a backlog, so that one which stops waiting finds a snapshot.
 const MAX_MAJOR_BUILD_DEFERRAL: Duration = Duration::from_secs(45);
 
-/// A device builds its snapshot one to two times this long after its last step. Until then a lost view cannot be rebuilt.
-const STEP_COPY_DELAY: Duration = Duration::from_secs(10);
+/// The limit of the delay that [`SnapshotConfig::step_copy_delay_per_row`] gives.
+const MAX_STEP_COPY_DELAY: Duration = Duration::from_secs(10);
 
 /// A build in progress. Each job stores one chunk, so that peers get it at once, and other jobs their turn.
 pub(crate) struct Build {
@@ -70,6 +70,8 @@ pub(crate) struct Demand {
     pub has_fast_forward_target: bool,
     /// A step is being downloaded or installed.
     pub has_pending_step: bool,
+    /// The node has no route to a confirmer, so no further step comes.
+    pub is_offline: bool,
     /// A download waits for the base of its row stream.
     pub needs_base: bool,
     /// A peer has requested a chunk that is not stored.
@@ -184,10 +186,14 @@ impl Builder {
             return demand.is_view_incomplete || storage.is_confirmer(&env.key());
         }
         if catalog.get_intact_count() < catalog.step_count() && !storage.is_confirmer(&env.key()) {
-            let delay =
-                (STEP_COPY_DELAY.min(self.config.device_delay)).mul_f64(candidate.delay_factor);
+            let delay = (self.config.step_copy_delay_per_row)
+                .mul_f64(manifest.row_count as f64)
+                .min(MAX_STEP_COPY_DELAY)
+                .min(self.config.device_delay)
+                .mul_f64(candidate.delay_factor);
             return demand.has_unstored_request
-                || (!demand.has_pending_step && env.is_due(catalog.stepped_at() + delay));
+                || (!demand.has_pending_step
+                    && (demand.is_offline || env.is_due(catalog.stepped_at() + delay)));
         }
         let is_needed = storage.is_confirmer(&env.key())
             || demand.needs_base

@@ -304,11 +304,19 @@ impl Catalog {
 
     /// Records a verified snapshot of this chain.
     pub fn learn_snapshot(&mut self, env: &mut Environment, snapshot: &SharedSnapshot) {
-        if get_count(snapshot) > self.get_newest_count() {
-            self.newest = Some(snapshot.clone());
-            self.row_count = snapshot.manifest.row_count;
+        if self.update_newest(snapshot) {
             env.wake_now();
         }
+    }
+
+    /// The same without a further round. Returns whether `snapshot` is the newest now.
+    pub fn update_newest(&mut self, snapshot: &SharedSnapshot) -> bool {
+        let is_newer = get_count(snapshot) > self.get_newest_count();
+        if is_newer {
+            self.newest = Some(snapshot.clone());
+            self.row_count = snapshot.manifest.row_count;
+        }
+        is_newer
     }
 
     /// Delays every step that writes, after one has failed.

@@ -23,6 +23,7 @@ pub(crate) mod upload;
 use std::time::Duration;
 
 use bytes::Bytes;
+use kumo_log::codec;
 use kumo_store::{Storage, StoreError};
 use kumo_sync::{
     replication::{Access, EntryExchange, Peers, Subscriptions},
@@ -42,6 +43,7 @@ use crate::{
         Context,
         environment::Environment,
         jobs::{ComponentOutput, JobOutput},
+        records::RecordKind,
         storage::{ChainStorage, RETAINED_ENTRY_COUNT},
     },
     replication::{
@@ -102,6 +104,9 @@ pub struct SnapshotConfig {
     pub uses_steps: bool,
     /// What a step adds to the bytes of its rows: the chain state, signatures, and the request for the own outcomes.
     pub step_overhead_bytes: u64,
+    /// After a step, a device waits one to two times this long for each row before it builds its snapshot, since another
+    /// step often follows.
+    pub step_copy_delay_per_row: Duration,
 }
 
 impl Default for SnapshotConfig {
@@ -115,6 +120,7 @@ impl Default for SnapshotConfig {
             reserved_bytes: 4 << 20,
             uses_steps: true,
             step_overhead_bytes: 4 << 10,
+            step_copy_delay_per_row: Duration::from_micros(3),
             replay_limits: ReplayLimits {
                 margin_bytes: 512 << 10,
                 streaming_margin_bytes: 16 << 20,
@@ -176,6 +182,8 @@ pub(crate) struct SnapshotManager {
     step_receiver: StepReceiver,
     /// Since when a peer of the site has needed a snapshot that this device cannot build while it takes steps.
     starving_since: Option<Duration>,
+    /// The checkpoint count of the snapshot in [`RecordKind::BuildTarget`].
+    build_target_count: Option<u64>,
     pub migration: Migration,
     pub hub_chain_length: HubChainLength,
 }
@@ -185,6 +193,13 @@ impl SnapshotManager {
     pub fn open(storage: &Storage, view: &ViewHandle) -> Self {
         let (config, mut catalog) = (SnapshotConfig::default(), Catalog::open(storage));
         catalog.set_reserved_bytes(config.reserved_bytes);
+        let build_target: Option<SharedSnapshot> = RecordKind::BuildTarget.read(storage, &[]);
+        let checkpoint_count = storage.history().checkpoint_count();
+        if let Some(target) =
+            (build_target.as_ref()).filter(|target| get_count(target) <= checkpoint_count)
+        {
+            catalog.update_newest(target);
+        }
         let mut candidates = Candidates::observe(view, config.interval);
         candidates.select_copy_target(&catalog);
         let step_receiver = StepReceiver::open(storage, view);
@@ -203,6 +218,7 @@ impl SnapshotManager {
             step_supply: StepSupply::default(),
             step_receiver,
             starving_since: None,
+            build_target_count: build_target.as_ref().map(get_count),
             config,
             view: view.clone(),
             is_round_due: false,
@@ -446,6 +462,7 @@ impl SnapshotManager {
         self.certification
             .advance(context, &mut self.catalog, &mut self.candidates);
         self.candidates.select_copy_target(&self.catalog);
+        self.store_build_target(&mut context.storage);
         let next_snapshot = (self.downloader.stored_target()).or(self.candidates.get_buildable());
         self.uploader
             .advance_bases(context, member_updates, &self.catalog, next_snapshot);
@@ -473,6 +490,31 @@ impl SnapshotManager {
                 (&mut self.step_receiver, site_count),
             );
         }
+    }
+
+    /// Lets a device that restarts after a step build its snapshot without a confirmer. It needs the manifest, and a view
+    /// store that has not passed it.
+    fn store_build_target(&mut self, storage: &mut Storage) {
+        let (step_count, intact_count) =
+            (self.catalog.step_count(), self.catalog.get_intact_count());
+        let target = (self.candidates.get_buildable())
+            .filter(|target| get_count(target) >= step_count && intact_count < step_count);
+        let is_stale = intact_count >= step_count || self.build_target_count < Some(step_count);
+        let key = RecordKind::BuildTarget.build_key(&[]);
+        let result = match target {
+            Some(target) if self.build_target_count != Some(get_count(target)) => {
+                self.build_target_count = Some(get_count(target));
+                storage.put_record(&key, codec::encode(target))
+            }
+            None if is_stale && self.build_target_count.take().is_some() => {
+                storage.delete_record(&key)
+            }
+            _ => Ok(()),
+        };
+        if let Err(error) = result {
+            tracing::warn!("cannot store the target of the snapshot build: {error}");
+        }
+        (self.view).set_final_flush_skipped(self.build_target_count.is_some());
     }
 
     /// Downloads, builds and prunes.
@@ -809,6 +851,7 @@ impl SnapshotManager {
                 .get_fast_forward_target(storage, &self.catalog)
                 .is_some(),
             has_pending_step: self.step_receiver.iter_active().next().is_some(),
+            is_offline: !outcomes::has_hub_route(storage, peers),
             needs_base: self.downloader.needs_base(storage, peers, &self.candidates),
             has_unstored_request: self
                 .uploader

@@ -28,6 +28,7 @@ fn create_slow_config(device_count: usize) -> ClusterConfig {
     let mut config = create_config(device_count);
     (config.network.min_delay, config.network.max_delay) =
         (Duration::from_millis(60), Duration::from_millis(61));
+    config.snapshots.step_copy_delay_per_row = Duration::from_secs(1);
     config.snapshots.replay_limits.margin_bytes = 256 << 10;
     config.snapshots.replay_limits.streaming_margin_bytes = u64::MAX;
     config
@@ -176,7 +177,7 @@ fn a_site_gets_a_step_once_and_another_relay_continues_it() -> TestResult {
 }
 
 #[test]
-fn a_crash_at_any_call_of_a_step_keeps_the_own_receipt_and_needs_no_snapshot() -> TestResult {
+fn a_crash_at_any_call_of_a_step_keeps_the_own_receipt() -> TestResult {
     for (call_count, is_power_loss) in (0..48).map(|index| (index / 2 + 4, index % 2 == 0)) {
         let mut config = create_slow_config(1);
         config.snapshots.replay_limits.margin_bytes = 0;
@@ -203,12 +204,6 @@ fn a_crash_at_any_call_of_a_step_keeps_the_own_receipt_and_needs_no_snapshot() -
             find_receipt(&cluster, 0, write),
             "call {call_count}"
         );
-        // A snapshot that the device builds comes later.
-        assert_eq!(
-            get_status(&cluster, DEVICE).snapshot_length,
-            0,
-            "call {call_count}"
-        );
         assert!(
             cluster
                 .get_storage(DEVICE)
@@ -217,6 +212,28 @@ fn a_crash_at_any_call_of_a_step_keeps_the_own_receipt_and_needs_no_snapshot() -
                 .get_first_index()
                 > 0
         );
+        finish_scenario(&mut cluster)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_device_that_restarts_offline_after_a_step_builds_its_snapshot() -> TestResult {
+    for is_power_loss in [false, true] {
+        let mut cluster = leave_devices_behind(create_slow_config(1), &[DEVICE])?;
+        cluster.heal_network();
+        wait_until_caught_up(&mut cluster, DEVICE)?;
+        let write = save_operations(&mut cluster, DEVICE, &[PUT])?;
+        wait_until_confirmed(&mut cluster, write)?;
+        run_seconds(&mut cluster, 2)?;
+        assert_one_step(&cluster, DEVICE);
+        assert_eq!(get_status(&cluster, DEVICE).snapshot_length, 0);
+        cluster.stop_node(DEVICE, is_power_loss);
+        cluster.isolate_nodes(&[DEVICE]);
+        cluster.start_node(DEVICE)?;
+        run_seconds(&mut cluster, 2)?;
+        let [actual, expected] = [DEVICE, 0].map(|node| get_status(&cluster, node).snapshot_length);
+        assert_eq!(actual, expected, "is_power_loss={is_power_loss}");
         finish_scenario(&mut cluster)?;
     }
     Ok(())

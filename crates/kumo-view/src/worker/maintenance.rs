@@ -83,7 +83,8 @@ impl ViewWorker {
     /// the history is durable; it does nothing if the history is not.
     pub fn flush(&mut self) -> Result<(), ViewError> {
         self.confirmed.store_mut();
-        if self.needs_reload || !self.is_history_durable() {
+        let is_skipped = self.shared.inbox.lock().is_final_flush_skipped;
+        if self.needs_reload || is_skipped || !self.is_history_durable() {
             return Ok(());
         }
         self.collect_job(Duration::ZERO)?;

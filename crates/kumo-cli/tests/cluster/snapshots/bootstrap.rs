@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use kumo_store::{DiskFileSystem, snapshot::SnapshotStore};
 
-use super::{HUB, TestCluster};
+use super::{HUB, TestCluster, WIDE_KEY_COUNT, WIDE_VALUE_DIGITS};
 use crate::support::wait_until;
 
 const RESIDENT: usize = 1;
@@ -101,8 +101,10 @@ fn thirty_empty_devices_download_once_between_them() {
     let received_bytes = (test.cluster.get_emulator().get_uplink_bytes("camp-00")).received;
     let get_device_bytes = |device| test.cluster.get_emulator().get_node_uplink_bytes(device);
     let device_bytes = Vec::from_iter(test.cluster.list_devices().map(get_device_bytes));
+    // A link that is measured as slow carries a row stream, which is little more than the values' entropy.
+    let min_bytes = WIDE_KEY_COUNT * WIDE_VALUE_DIGITS as u64 * 2 / 5;
     assert!(
-        (snapshot_bytes / 10 * 9..snapshot_bytes * 2).contains(&received_bytes),
+        (min_bytes..snapshot_bytes * 2).contains(&received_bytes),
         "{received_bytes} for a snapshot of {snapshot_bytes}; by device: {device_bytes:?}"
     );
 }
