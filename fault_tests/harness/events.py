@@ -10,11 +10,11 @@ import threading
 class EventStream:
     """Collects the events of `/v1/events` in `events`, as (id, data), on a background thread."""
 
-    def __init__(self, node, last_event_id=None):
+    def __init__(self, node, last_event_id=None, query=""):
         self.events = []
         self.connection = http.client.HTTPConnection("127.0.0.1", node.api_port, timeout=120)
         headers = {"Authorization": f"Bearer {node.token}", "Last-Event-ID": last_event_id or ""}
-        self.connection.request("GET", "/v1/events", headers=headers)
+        self.connection.request("GET", f"/v1/events{query}", headers=headers)
         self.socket = self.connection.sock
         self.response = self.connection.getresponse()
         if self.response.status != 200:

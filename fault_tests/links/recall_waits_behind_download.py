@@ -10,6 +10,7 @@ import random
 import sys
 import time
 
+from fault_tests.harness.events import EventStream
 from fault_tests.harness.operations import build_stock
 from fault_tests.harness.options import IS_CONTROL
 from fault_tests.harness.packet_network import Direction, run_packet_scenario, start_packet_device, start_packet_hubs
@@ -41,6 +42,10 @@ def has_recall(device):
     return bool(device.get_status().get("reported_holds") or device.list_items("/v1/holds"))
 
 
+def list_bulletin_events(stream):
+    return {data["type"] for _, data in stream.events} & {"bulletin", "decisions"}
+
+
 def check_lagging_camp(network):
     (hub,) = start_packet_hubs(network)
     devices = [start_packet_device(network, hub, "tablet-0", "north")]
@@ -59,6 +64,7 @@ def check_lagging_camp(network):
     else:
         shape_uplink()
         device.start_process().wait_until_ready()
+    streams = [EventStream(device, query=query) for query in ["", "?bulletins=true"]]
     if not IS_CONTROL:
         write_backlog(hub)
     if "--rows" in sys.argv and "--returning" not in sys.argv:
@@ -96,6 +102,8 @@ def check_lagging_camp(network):
         check_condition(status["lag_entry_count"] > 0 and "recall" in status["notices"][0], "the status says so")
         line = device.run_command("receipt", receipt["id"], "--wait", "decided", check=False).stdout
         check_condition("insufficient_stock" in line, f"the command prints the decision: {line}")
+        wait_until(lambda: list_bulletin_events(streams[1]) == {"bulletin", "decisions"}, "the requested events")
+        check_condition(not list_bulletin_events(streams[0]), "a stream without `bulletins=true` has neither event")
 
 
 run_packet_scenario(check_lagging_camp)

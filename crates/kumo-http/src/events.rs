@@ -14,10 +14,10 @@ use kumo_ledger::audit::EntryWriter;
 use kumo_log::EntryId;
 use kumo_node::is_confirmed;
 use kumo_view::{Event, ViewKind, ViewReader};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use tokio::sync::OwnedSemaphorePermit;
-use utoipa::ToSchema;
+use utoipa::{IntoParams, ToSchema};
 
 use super::access::find_account;
 use super::entry_schema::HistoryItem;
@@ -40,6 +40,15 @@ const DECIDED_ENTRY_BYTES: usize = 128;
 const RESUME_TIMEOUT: Duration = Duration::from_secs(5);
 /// How often an idle stream checks its token.
 const TOKEN_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct EventQuery {
+    /// Also send the events `decisions` and `bulletin`, which a client of release 0.4.0 does not know.
+    #[serde(default)]
+    bulletins: bool,
+}
 
 /// The data of an event. `type` is also the event's name.
 #[derive(Serialize, ToSchema)]
@@ -150,6 +159,7 @@ struct Subscription {
     /// Those of the request, whose token must stay valid.
     headers: HeaderMap,
     cursor: Cursor,
+    includes_bulletins: bool,
     _permit: OwnedSemaphorePermit,
     /// The size of the items in the last step's events.
     step_bytes: usize,
@@ -269,6 +279,9 @@ impl Subscription {
                 outcome: OutcomeName::new(outcome.is_applied()),
                 reason: get_reason_name(outcome),
             },
+            Event::Decided { .. } | Event::UrgentRowsReported if !self.includes_bulletins => {
+                return None;
+            }
             Event::Decided { first, entry_count } => {
                 // An entry that has been confirmed since has its own event.
                 let items = (first.index..first.index + entry_count).filter_map(|index| {
@@ -358,12 +371,12 @@ async fn wait_for_confirmed_prefix(state: &ApiState, expected_length: u64) -> Ap
 /// than the client answers 503 `catching_up`.
 #[utoipa::path(get, path = "/v1/events",
     params(("Last-Event-ID" = Option<String>, Header, nullable = false, description = "The id of the last event received."),
-        ("after" = Option<String>, Query, description = "The same, for a client that cannot set the header.")),
+        ("after" = Option<String>, Query, description = "The same, for a client that cannot set the header."), EventQuery),
     responses((status = 200, description = "An endless stream; this is the data of each event", body = EventData, content_type = "text/event-stream")))]
 pub async fn stream_events(
     State(state): State<ApiState>,
     headers: HeaderMap,
-    mut parameters: Parameters,
+    mut parameters: Parameters<EventQuery>,
 ) -> ApiResult {
     // The events continue the latest view, so `start` must describe that one.
     parameters.read.view = ViewName::Latest;
@@ -405,6 +418,7 @@ pub async fn stream_events(
         state,
         headers,
         cursor,
+        includes_bulletins: parameters.route.bulletins,
         step_bytes: 0,
         step_permit: None,
     };
