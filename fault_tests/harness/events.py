@@ -12,7 +12,7 @@ class EventStream:
 
     def __init__(self, node, last_event_id=None, query=""):
         self.events = []
-        self.connection = http.client.HTTPConnection("127.0.0.1", node.api_port, timeout=120)
+        self.connection = http.client.HTTPConnection(node.host, node.api_port, timeout=120)
         headers = {"Authorization": f"Bearer {node.token}", "Last-Event-ID": last_event_id or ""}
         self.connection.request("GET", f"/v1/events{query}", headers=headers)
         self.socket = self.connection.sock

@@ -1,6 +1,7 @@
 //! Reads that combine several searches of history: a site's report, a recall, all cards, and the draft of an amendment.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use axum::body::Body;
 use axum::extract::State;
@@ -16,7 +17,7 @@ use kumo_ledger::audit::{
 use kumo_ledger::names::{clean_name, fold_lot};
 use kumo_ledger::query::{self, HandoffItem, PageRequest, StockItem};
 use kumo_node::{Node, NodeError};
-use kumo_view::{HistorySearch, ViewError, ViewReader};
+use kumo_view::{HistorySearch, ViewError, ViewKind, ViewReader};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -31,6 +32,8 @@ use crate::request::{PageQuery, Parameters, ReadQuery, deserialize_from_text, pa
 use crate::state::ApiState;
 
 pub const DEFAULT_REPORT_DURATION: SignedDuration = SignedDuration::from_hours(30 * 24);
+/// How long a recall waits for a view that lacks confirmed entries.
+const LAG_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -200,6 +203,7 @@ pub async fn get_recall(
     State(state): State<ApiState>,
     Parameters { read, route, .. }: Parameters<RecallQuery>,
 ) -> ApiResult {
+    let is_lagging = !wait_for_known_entries(&state.node).await?;
     let reader = read.open_view(&state).await?;
     let rows = reader.clone();
     let (recall, spellings) = Cost::Heavy.run(move || locate_lot(&rows, &route)).await?;
@@ -218,8 +222,21 @@ pub async fn get_recall(
             },
         );
     }
-    let outflows = LotOutflows::join_results(results);
+    let outflows = LotOutflows::join_results(results, is_lagging);
     Lengths::from(&reader).respond(Recall { outflows, ..recall })
+}
+
+/// Returns whether the view reaches, within [`LAG_TIMEOUT`], all confirmed entries that `node` knows of.
+async fn wait_for_known_entries(node: &Node) -> ApiResult<bool> {
+    let status = node.get_status().await?;
+    let is_current = |reader: &ViewReader| {
+        reader.confirmed_length() >= status.known_length.max(reader.get_reported_length())
+    };
+    Ok(status.uplink.view_wait.is_none()
+        && (node
+            .wait_for_view(ViewKind::Latest, LAG_TIMEOUT, is_current)
+            .await)
+            .is_ok_and(|reader| is_current(&reader)))
 }
 
 /// Returns a recall without outflows, and each spelling of its item and lot. Release 0.1.0 stored names as they were sent.

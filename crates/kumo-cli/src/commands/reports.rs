@@ -284,7 +284,9 @@ pub async fn print_recall(
         );
     }
     if recall["has_all_outflows"] == false {
-        eprintln!("warning: the list of issues is incomplete; it needs a link to a hub");
+        eprintln!(
+            "warning: the list of issues is incomplete; it needs a link to a hub, and a current view, which `kumo sync` downloads"
+        );
     } else if sections
         .iter()
         .all(|(_, field, _)| get_rows(&recall, field).is_empty())

@@ -248,7 +248,11 @@ function renderRecall({ stock, in_transit: handoffs, outflows, has_all_outflows:
       "No site has this lot.",
     ),
     createElement("h3", {}, "Who got it"),
-    createElement("p", { role: "alert" }, hasAllOutflows ? "" : "This list is incomplete: it needs a link to a hub."),
+    createElement(
+      "p",
+      { role: "alert" },
+      hasAllOutflows ? "" : "This list is incomplete: it needs a link to a hub, and all of its data.",
+    ),
     createTable(
       ["Site", "Recipient", "Quantity", "Device", "Time"],
       recipients.map((cells, key) => ({ key, cells })),

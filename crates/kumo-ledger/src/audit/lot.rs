@@ -84,14 +84,14 @@ impl RecallOutflow {
 pub struct LotOutflows {
     /// The issues, moves and dispatches of the lot that are not reversed, including those of open conflicts.
     outflows: Vec<RecallOutflow>,
-    /// False if `outflows` lacks some, because this device has pruned its history and no hub answered.
+    /// False if `outflows` may lack some: this device has pruned its history and no hub answered, or its view is known to lag.
     has_all_outflows: bool,
 }
 
 impl LotOutflows {
-    /// Joins the results for several spellings of one lot.
-    pub fn join_results(results: Vec<Self>) -> Self {
-        let has_all_outflows = results.iter().all(|result| result.has_all_outflows);
+    /// Joins the results for several spellings of one lot. Those of a view that `is_lagging` are incomplete.
+    pub fn join_results(results: Vec<Self>, is_lagging: bool) -> Self {
+        let has_all_outflows = !is_lagging && results.iter().all(|result| result.has_all_outflows);
         let mut outflows = Vec::<RecallOutflow>::new();
         for result in results {
             let get_key =

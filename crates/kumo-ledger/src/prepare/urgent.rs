@@ -13,7 +13,7 @@ use kumo_view::{Refusal, Rows, ViewError, Writer};
 use super::escrow::list_claimed_items;
 use crate::has_earlier_rules;
 use crate::names::fold_lot;
-use crate::operation::{Action, Policy, decode_operations};
+use crate::operation::{Action, Decision, DecisionKind, Policy, decode_operations};
 use crate::query::{HoldItem, get_lot, scan_prefix};
 use crate::reason::{LOT_HELD, NOT_OWNER};
 use crate::rows::{
@@ -158,6 +158,9 @@ fn find_hold_refusal(
                     format_share_name(holder.unwrap_or(writer.name.as_bytes()), *stock);
                 Vec::from_iter((*reservation != share_name.as_bytes()).then_some(*stock))
             }
+            Action::Decide(decision) => {
+                Vec::from_iter(find_raised_outflow(decision, operation.observed.counter))
+            }
             _ => continue,
         };
         for stock in claims {
@@ -174,6 +177,22 @@ fn find_hold_refusal(
         }
     }
     Ok(None)
+}
+
+/// Returns the row from which an amendment takes more than `observed_quantity`, its line's quantity in the writer's view.
+fn find_raised_outflow<'a>(
+    decision: &Decision<'a>,
+    observed_quantity: Option<u64>,
+) -> Option<StockKey<'a>> {
+    let (DecisionKind::Amend(amendment), Some(target)) = (&decision.kind, &decision.target) else {
+        return None;
+    };
+    let selected = target.find_line(amendment)?;
+    let line = &selected.movement.lines[0];
+    let is_claim = target.operations[selected.operation_index].type_tag != tag::STOCK_ADJUST
+        && amendment.quantity? > observed_quantity.unwrap_or(line.quantity);
+    let outflow = selected.movement.get_outflow(line)?;
+    is_claim.then_some(outflow.key)
 }
 
 /// Returns a reported hold of the lot of `stock`, in any spelling. Lots with different expiry dates are distinct.
