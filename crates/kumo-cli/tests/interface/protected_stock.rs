@@ -308,5 +308,7 @@ fn one_tablet_of_an_offline_camp_issues_a_whole_delivery() {
 fn connected_tablet_gets_the_shares_of_another_from_the_hub() {
     let (hub, [ana, _bo]) = start_depot(["ana", "bo"], 400);
     ana.write_confirmed(&[build_depot_issue(300)]);
+    // A device can apply a checkpoint before its hub does.
+    hub.wait_for_same_view(&ana);
     assert_eq!(hub.get_quantities(""), json!({"depot/insulin/": 100}));
 }

@@ -390,6 +390,7 @@ impl<'a> Planner<'a> {
             .is_some_and(|start| self.role_start > start.max(protection.checkpoint_count))
     }
 
+    /// The default owner also states that a protection is confirmed. Until a node does, a new member prolongs the wait.
     pub(super) fn plan_acknowledgements(&self) -> Result<Vec<Vec<u8>>, ViewError> {
         let (mut operations, policies) = (Vec::new(), self.policies);
         let Some(member) = self.membership.find_member(self.writer) else {
@@ -402,7 +403,9 @@ impl<'a> Planner<'a> {
                 && self.find_first_role_start(member, protection).is_some()
                 && let has_acknowledged = self.has_acknowledged(member, item, protection)?
                 && (is_awaited && !has_acknowledged
-                    || is_default_owner && self.lacks_confirmed_count(item, protection)?)
+                    || is_default_owner && protection.confirmed_count.is_none())
+                // After a wipe, this node would catch up without an unconfirmed protection, which another may still have.
+                && self.is_confirmed(item, protection)?
             {
                 if !has_acknowledged
                     && self.has_later_loss(member, protection)
@@ -414,15 +417,6 @@ impl<'a> Planner<'a> {
             }
         }
         Ok(operations)
-    }
-
-    /// Whether `protection` is confirmed, and no acknowledgement says so. Until one does, a new member prolongs the wait.
-    fn lacks_confirmed_count(
-        &self,
-        item: &[u8],
-        protection: &ProtectionRow,
-    ) -> Result<bool, ViewError> {
-        Ok(protection.confirmed_count.is_none() && self.is_confirmed(item, protection)?)
     }
 
     /// Flags the rows of `item` that wait for this node's `member`, which may have issued them as unprotected in lost

@@ -41,6 +41,11 @@ fn each_unit_has_one_spender_and_every_unit_can_be_issued() {
 }
 
 #[test]
+fn admin_that_is_wiped_before_its_protection_is_confirmed_spends_no_unit_twice() {
+    History::new(1_003_255, RULES_VERSION).run().unwrap();
+}
+
+#[test]
 fn model_finds_a_double_spend_under_rules_5() {
     assert!(DEFAULT_SEEDS.into_iter().any(|seed| {
         let result = History::new(seed, FIRST_PERIOD_RULES_VERSION).run();

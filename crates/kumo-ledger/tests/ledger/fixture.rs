@@ -174,7 +174,15 @@ impl View {
     fn sign(&self, writer: &str, operation: Value) -> Signed {
         let signed = self.sign_bytes(
             writer,
-            match operation["type"] == "stock.reconcile" || operation["type"] == "clock.verify" {
+            match [
+                "stock.reconcile",
+                "clock.verify",
+                "escrow.grant",
+                "escrow.return",
+            ]
+            .iter()
+            .any(|name| operation["type"] == *name)
+            {
                 true => parse_recorded_operation(operation.to_string().as_bytes()).unwrap(),
                 false => parse_operation(operation.to_string().as_bytes()).unwrap(),
             },

@@ -557,13 +557,14 @@ fn wiped_owner_flags_only_the_stock_that_precedes_its_loss() {
     view.write("admin", build_protection(true));
     view.set_escrow_owner("bo");
     view.run_planners(&["bo"]);
+    view.start_periods(1);
     view = view.with_stock(10);
     view.start_periods(1);
     view.write(
         "admin",
         build_stock("receive", json!({"quantity": 50, "lot": "new"})),
     );
-    view.writer_role_start = 1;
+    view.writer_role_start = 2;
     view.run_planners(&["bo"]);
     view.assert_refused("bo", build_issue(1), "not_owner");
     view.write(

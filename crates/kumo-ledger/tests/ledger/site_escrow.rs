@@ -180,6 +180,36 @@ fn grant_of_a_key_that_may_not_use_the_site_reserves_nothing() {
     assert_eq!(view.get_row(["north", "rice", ""]).reserved, 90);
 }
 
+/// Returns the entry with which `writer` passes `quantity` to `holder`, on a device that has `view` and is offline.
+fn grant_offline(view: &View, [writer, holder]: [&str; 2], quantity: u64) -> Signed {
+    let grant = json!({"type": "escrow.grant", "site": "north", "item": "rice", "shares": [{"holder": holder, "quantity": quantity}]});
+    view.write_offline(writer, grant)
+}
+
+#[test]
+fn grant_that_its_recipient_may_have_spent_before_a_wipe_makes_its_new_share_obsolete() {
+    let mut view = build_stocked_camp();
+    view.write("bo", build_issue(30));
+    let late_grant = grant_offline(&view, ["cy", "bo"], 20);
+    view.start_periods(1);
+    view.merge(&grant_offline(&view, ["ana", "bo"], 10));
+    view.writer_role_start = 1;
+    view.write_offline("bo", build_issue(10));
+    assert_eq!(view.merge(&late_grant), APPLIED);
+    view.assert_refused("bo", build_issue(30), "not_owner");
+}
+
+#[test]
+fn grant_that_its_writer_has_lost_leaves_its_new_share_and_reaches_its_recipient() {
+    let mut view = build_stocked_camp();
+    let lost_grant = grant_offline(&view, ["bo", "cy"], 30);
+    view.start_periods(1);
+    view.write("bo", json!({"type": "escrow.return", "site": "north", "item": "rice", "holder": "bo", "quantity": 30}));
+    view.merge(&grant_offline(&view, ["ana", "bo"], 10));
+    assert_eq!(view.merge(&lost_grant), APPLIED);
+    assert_eq!(list_shares(&view), json!({"ana": 20, "bo": 10, "cy": 60}));
+}
+
 #[test]
 fn owner_reserves_out_of_the_shares() {
     let mut view = build_stocked_camp();
