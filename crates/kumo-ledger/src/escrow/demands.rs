@@ -71,14 +71,15 @@ impl<'a> Planner<'a> {
         let Some(demand) = demand.filter(|demand| demand.quantity == quantity) else {
             return Ok(Some(new_demand));
         };
-        let mut supplies = Vec::new();
+        let (mut supplies, mut accepted_quantity) = (Vec::new(), 0u64);
         for offer in &demand.offers {
             let supply = self.read_supply(&offer.holder, stock, &row)?;
-            let supply = match demand.is_accepted {
-                true => supply.min(offer.accepted_quantity),
-                false => supply,
-            };
+            accepted_quantity =
+                accepted_quantity.saturating_add(supply.min(offer.accepted_quantity));
             supplies.push((Reverse(supply), offer.holder.as_bytes()));
+        }
+        if accepted_quantity >= lack {
+            return Ok(None);
         }
         supplies.sort();
         let mut shares = Vec::new();
@@ -87,10 +88,10 @@ impl<'a> Planner<'a> {
             shares.extend((quantity > 0).then_some(Share { holder, quantity }));
             lack -= quantity;
         }
-        Ok(match demand.is_accepted {
-            // A supplier has withdrawn its offer, or no longer has what was accepted.
-            true => (lack > 0).then_some(new_demand),
-            false => (lack == 0).then(|| EscrowAction::Accept(stock, shares).encode()),
+        // If a supplier has withdrawn its offer, or no longer has what was accepted, the other offers may be enough.
+        Ok(match lack {
+            0 => Some(EscrowAction::Accept(stock, shares).encode()),
+            _ => demand.is_accepted.then_some(new_demand),
         })
     }
 

@@ -205,8 +205,11 @@ impl Planner<'_> {
     pub(super) fn has_confirmed_escrow(&self, site: &[u8]) -> Result<bool, ViewError> {
         let key = Table::Escrow.encode_key(&[site]);
         let default_key = Table::Escrow.encode_key(&[EscrowRow::DEFAULT_SITE]);
-        let confirmed_value =
-            (self.rows.get_confirmed(&key)?).or(self.rows.get_confirmed(&default_key)?);
+        let default_value = self.rows.get_confirmed(&default_key)?;
+        let confirmed_value = (self.rows.get_confirmed(&key)?).or(default_value.clone());
+        if EscrowRow::is_first_owner_undecided(default_value, self.membership) {
+            return Ok(false);
+        }
         Ok(confirmed_value.is_none() || confirmed_value == EscrowRow::find_value(self.rows, site)?)
     }
 }

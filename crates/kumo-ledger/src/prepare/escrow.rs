@@ -185,6 +185,16 @@ impl Preparer<'_> {
             Some("this node may have lost writes that spent it; reach a hub")
         } else if is_protection_lost {
             Some(LOST_PROTECTION_PROBLEM)
+        } else if takes_unreserved_stock
+            && self.executor.has_rules_6()
+            && EscrowRow::is_first_owner_undecided(
+                EscrowRow::find_value(self.view.confirmed, EscrowRow::DEFAULT_SITE)?,
+                self.view.membership,
+            )
+        {
+            Some(
+                "the database's first protection, which decides its owner, is not confirmed; reach a hub",
+            )
         } else if takes_unreserved_stock && self.has_unconfirmed_escrow(stock.site)? {
             Some("the transfer of its escrow to this member is not confirmed; reach a hub")
         } else {

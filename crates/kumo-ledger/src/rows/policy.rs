@@ -163,6 +163,17 @@ impl EscrowRow<'_> {
     /// The name of the row that applies to every site without its own. It exists once an item has been protected.
     pub const DEFAULT_SITE: &'static [u8] = b"";
 
+    /// Whether a merge can still give a site another owner without a transfer. Until the first protection is confirmed,
+    /// another admin's `item.set` or `site.set` may precede it. `confirmed_default` is the confirmed value of the default row.
+    pub(crate) fn is_first_owner_undecided(
+        confirmed_default: Option<Vec<u8>>,
+        membership: &kumo_chain::Membership,
+    ) -> bool {
+        let is_admin =
+            |member: &&kumo_chain::Member| member.roles.contains(kumo_chain::Role::Admin);
+        confirmed_default.is_none() && membership.members().filter(is_admin).count() > 1
+    }
+
     /// Returns the value of the row that applies to `site`.
     pub(crate) fn find_value(rows: &dyn Rows, site: &[u8]) -> Result<Option<Vec<u8>>, ViewError> {
         match rows.get(&Table::Escrow.encode_key(&[site]))? {

@@ -40,9 +40,12 @@ fn each_unit_has_one_spender_and_every_unit_can_be_issued() {
     assert!(failures.is_empty(), "{}", failures.join("\n"));
 }
 
+/// In the first, an admin is wiped before its protection is confirmed. In the second, another admin names an owner meanwhile.
 #[test]
-fn admin_that_is_wiped_before_its_protection_is_confirmed_spends_no_unit_twice() {
-    History::new(1_003_255, RULES_VERSION).run().unwrap();
+fn regression_seeds_spend_no_unit_twice() {
+    for seed in [1_003_255, 2_027_020] {
+        History::new(seed, RULES_VERSION).run().unwrap();
+    }
 }
 
 #[test]
