@@ -1,6 +1,6 @@
 # Protected stock that a camp can spend, under frozen rules
 
-Rules 6 are frozen, so each change here is to a planner, a precheck or what a node records.
+Rules 6 are frozen, so each change here is to a planner, a precheck or what a node records. [Grants](grants.md) have since replaced the demands, the keywords and the scan of the history.
 
 ## 150 of 100 units, if the admin had not seen the stock
 
