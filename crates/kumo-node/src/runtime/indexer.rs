@@ -9,7 +9,7 @@ use kumo_view::{ViewKind, ViewReader};
 use tokio::time::sleep;
 
 use super::background::BackgroundClient;
-use super::merge_pacing::{INDEXING_INTERVAL, is_indexing_due};
+use super::merge_pacing::{INDEXING_INTERVAL, LoadDetector, is_indexing_due};
 
 /// The pause after a failure, such as a full disk or history that is still being fetched.
 const RETRY_INTERVAL: Duration = Duration::from_secs(30);
@@ -72,6 +72,7 @@ pub(super) fn truncate_index(client: &BackgroundClient) -> io::Result<()> {
 /// Compacts the index, and extends it unless the reconciler's thread does.
 pub(super) async fn run_indexer(client: &BackgroundClient) {
     let (mut routes, mut indexer) = (client.shared.hub_route.subscribe(), Indexer::new(false));
+    let mut load = LoadDetector::default();
     while routes
         .wait_for(|route| route.confirmer_epoch.is_some())
         .await
@@ -86,13 +87,16 @@ pub(super) async fn run_indexer(client: &BackgroundClient) {
             .view
             .read(ViewKind::Confirmed)
             .is_some_and(|reader| {
-                indexer.compact_index(client, &reader)
-                    || (!client.is_reconciling.load(Ordering::Relaxed)
-                        && indexer.run_due_step(
-                            client,
-                            &reader,
-                            status.count_pending(reader.length()),
-                        ))
+                let (now, length) = (client.shared.clock.read_monotonic(), reader.length());
+                let pending_count = status.count_pending(length);
+                match client.is_reconciling.load(Ordering::Relaxed) {
+                    true => indexer.compact_index(client, &reader),
+                    false if load.poll(now, length, pending_count) => false,
+                    false => {
+                        indexer.compact_index(client, &reader)
+                            || indexer.run_due_step(client, &reader, pending_count)
+                    }
+                }
             });
         if !has_worked {
             sleep(INDEXING_INTERVAL).await;

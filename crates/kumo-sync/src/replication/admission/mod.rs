@@ -34,9 +34,9 @@ use self::{
 use super::{LogRange, Peers, TopicMessage};
 use crate::topology::LinkId;
 
-/// While this confirmer's view lags, one batch of up to [`LAGGING_BATCH_ENTRIES`] is admitted in this time.
-const LAGGING_INTERVAL: Duration = Duration::from_millis(750);
-const LAGGING_BATCH_ENTRIES: u64 = 16_384;
+/// While this confirmer's view lags, it admits one entry in this time. It must apply the others' intake in any case, so a
+/// lower rate would only make its camps the last.
+const LAGGING_ENTRY_INTERVAL: Duration = Duration::from_micros(50);
 /// A link is paused from this many waiting bytes on, which are a minute of a satellite uplink.
 const MAX_LINK_BYTES: usize = 4 << 20;
 /// The same for the sum of all links, of which each gets an equal part.
@@ -255,8 +255,8 @@ impl AdmissionQueue {
         let is_admitted =
             balance.admits_backlog && (!is_lagging || now >= self.lagging_admission_at);
         if is_admitted {
-            let batch_count = entry_count.div_ceil(LAGGING_BATCH_ENTRIES) as u32;
-            self.lagging_admission_at = now + LAGGING_INTERVAL * batch_count;
+            let entry_count = u32::try_from(entry_count).unwrap_or(u32::MAX);
+            self.lagging_admission_at = now + LAGGING_ENTRY_INTERVAL * entry_count;
         }
         is_admitted
     }

@@ -184,6 +184,7 @@ fn a_lagging_view_slows_a_backlog_and_does_not_stop_it() {
     fixture.unapplied_count = DEFAULT_WINDOW_ENTRIES / 2;
     assert_eq!(fixture.pop_link(NOW), None);
     let time = fixture.queue.get_deadline(NOW);
+    assert_eq!(time, NOW + 1024 * LAGGING_ENTRY_INTERVAL);
     assert_eq!(
         [time; 2].map(|now| fixture.pop_link(now)),
         [Some(LINK), None]
