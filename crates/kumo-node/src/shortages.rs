@@ -2,7 +2,7 @@
 //!
 //! The timeouts decide only how long a client waits. The precheck alone accepts the write.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
@@ -13,7 +13,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
 use crate::automatic_writes::PlanSource;
-use crate::{Node, NodeError, SavedEntries, WriteOptions};
+use crate::{DemandGuard, Node, NodeError, SavedEntries, WriteOptions};
 
 /// Allows the two round trips of a demand through a satellite link.
 const WAIT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -21,6 +21,7 @@ const WAIT_TIMEOUT: Duration = Duration::from_secs(5);
 const FAILURE_LIFETIME: Duration = Duration::from_secs(10);
 /// If the members on the LAN have not ended a shortage by then, the write also waits for the entries of other sites.
 const LAN_TIMEOUT: Duration = Duration::from_millis(700);
+const MAX_SUPPLIER_COUNT: usize = 16;
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// A larger request is not copied for a second attempt.
 const MAX_OPERATION_COUNT: usize = 1000;
@@ -111,7 +112,7 @@ impl Node {
                 drop(self.queue_request(Request::ShareSiteEntries));
                 sleep(POLL_INTERVAL).await;
                 if Instant::now() + WAIT_TIMEOUT >= deadline + LAN_TIMEOUT {
-                    _demand.get_or_insert_with(|| self.demand_current_view());
+                    _demand.get_or_insert_with(|| self.demand_supplier_views(&shortages));
                 }
                 shortages = self.list_shortages(&operations).await;
             }
@@ -119,6 +120,18 @@ impl Node {
             (registry.failures.lock())
                 .extend(shortages.into_iter().map(|shortage| (shortage, expiry)));
         }
+    }
+
+    /// Has this node and the suppliers of `shortages` get each other's entries at once, whatever their uplinks.
+    fn demand_supplier_views(&self, shortages: &[Shortage]) -> DemandGuard {
+        let names = BTreeSet::from_iter(shortages.iter().flat_map(|shortage| &shortage.suppliers));
+        if let Ok(reader) = self.read_view(ViewKind::Latest) {
+            let members = (names.into_iter())
+                .filter_map(|name| reader.chain().membership().find_member(name));
+            (members.take(MAX_SUPPLIER_COUNT))
+                .for_each(|member| self.demand_member_view(member.key));
+        }
+        self.demand_current_view()
     }
 
     /// Returns none after an error, which the write then reports.

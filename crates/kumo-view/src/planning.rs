@@ -35,4 +35,6 @@ pub struct Shortage {
     pub required_quantity: u64,
     /// What the writer has, plus what other members have offered it.
     pub offered_quantity: u64,
+    /// The members that are likely to have some. They are asked to keep their views current meanwhile.
+    pub suppliers: Vec<String>,
 }

@@ -244,7 +244,19 @@ impl<'a> Planner<'a> {
             for offer in demand.iter().flat_map(|demand| &demand.offers) {
                 supply = supply.saturating_add(self.read_supply(&offer.holder, stock, &row)?);
             }
+            let mut suppliers = Vec::new();
+            let owner = self.policies.get_owner(stock.site);
+            for member in self
+                .iter_site_devices(stock.site)
+                .filter(|member| *member != owner)
+                .chain([owner])
+            {
+                if member != self.writer && self.read_supply(member, stock, &row)? > 0 {
+                    suppliers.push(member.to_owned());
+                }
+            }
             shortages.push(Shortage {
+                suppliers,
                 key: Table::Stock.encode_key(&stock.names()),
                 required_quantity,
                 offered_quantity: supply.saturating_sub(row.deficit()).min(row.quantity()),

@@ -93,7 +93,7 @@ impl HubBudgets {
         context: &mut Context,
         inbox: &BudgetInbox,
         subscriptions: &Subscriptions,
-        estimate_step: impl Fn(&Context, LinkId, u64) -> Option<(u64, u64)>,
+        estimate_step: impl Fn(LinkId, u64) -> Option<(u64, u64)>,
     ) {
         let (now, hub_count) = (context.env.now(), context.storage.checkpoint_count());
         self.times.record_count(now, hub_count);
@@ -110,7 +110,7 @@ impl HubBudgets {
                     site_count,
                     hub_count,
                     entry_bytes: estimate_entries(&context.storage, site_count),
-                    step: estimate_step(context, link, site_count),
+                    step: estimate_step(link, site_count),
                 };
                 let (grant, deadline) = grantor.advance(now, costs, &self.times, is_demanded);
                 *estimate_at = now + ESTIMATE_INTERVAL * u32::from(site_count < hub_count);

@@ -71,7 +71,7 @@ impl Budgets {
         context: &mut Context,
         subscriptions: &Subscriptions,
         own_demand: Demand,
-        estimate_step: impl Fn(&Context, LinkId, u64) -> Option<(u64, u64)>,
+        estimate_step: impl Fn(LinkId, u64) -> Option<(u64, u64)>,
     ) {
         if context.storage.is_confirmer(&context.env.key()) {
             self.site.clear_limits(&mut context.peers);

@@ -222,7 +222,7 @@ impl Replica {
                     context,
                     self.replicator.subscriptions(),
                     own_demand,
-                    |context, link, count| self.snapshots.estimate_step(context, link, count),
+                    |link, count| self.snapshots.estimate_step(link, count),
                 );
                 for (link, interval) in self.budgets.hub.decision_intervals.iter() {
                     (self.bulletins.publisher).set_unawaited_interval(*link, *interval);

@@ -609,8 +609,11 @@ impl SnapshotManager {
         paused
     }
 
-    /// The checkpoint count and the bytes on `link` of the newest step past `peer_count`.
-    pub fn estimate_step(&self, _: &Context, _: LinkId, peer_count: u64) -> Option<(u64, u64)> {
+    /// The checkpoint count and the bytes on `link` of the newest step past `peer_count`, or else of a snapshot.
+    pub fn estimate_step(&self, link: LinkId, peer_count: u64) -> Option<(u64, u64)> {
+        if let Some(step) = self.step_supply.find_priced_step(link, peer_count) {
+            return step;
+        }
         let snapshot =
             (self.catalog.get_intact()).filter(|snapshot| get_count(snapshot) > peer_count)?;
         Some((get_count(snapshot), snapshot.byte_count / 2))

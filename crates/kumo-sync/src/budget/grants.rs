@@ -71,11 +71,13 @@ pub struct Grantor {
     allowance: Option<Allowance>,
     granted_count: u64,
     granted_at: Option<Duration>,
-    /// Since the site was told what it lacks, the end of the step that this considered.
+    /// Since the site was told what it lacks, the bytes of the step that this named, or 0 if it only has to wait.
     quoted_step: Option<Option<u64>>,
     /// The last message's [`Grant::granted_age_ms`].
     told_age_ms: Option<Option<u64>>,
     was_demanded: bool,
+    /// Whether the last grant was a step. A full balance is then what its estimate had too much.
+    was_step: bool,
 }
 
 impl Grantor {
@@ -114,25 +116,26 @@ impl Grantor {
         {
             let entry_bytes = costs.entry_bytes + GRANT_OVERHEAD_BYTES;
             // Entries that arrive faster than the budget would use up the balance that the next step needs.
-            let entry_time = (self.granted_at.filter(|_| !allowance.is_full)).map_or(now, |time| {
+            let is_surplus = allowance.is_full && !self.was_step;
+            let entry_time = (self.granted_at.filter(|_| !is_surplus)).map_or(now, |time| {
                 time + compute_saving_time(allowance.bytes_per_day, entry_bytes)
             });
             let step = costs.step.filter(|(_, bytes)| *bytes < entry_bytes);
             if let Some((count, _)) = step.filter(|(_, bytes)| *bytes <= balance) {
-                self.granted_count = count;
+                (self.granted_count, self.was_step) = (count, true);
             } else if entry_bytes <= balance && now >= entry_time {
-                self.granted_count = costs.hub_count;
+                (self.granted_count, self.was_step) = (costs.hub_count, false);
             } else {
                 deadline = if entry_bytes <= balance {
                     entry_time
                 } else {
                     deadline
                 };
-                let step_count = step.map(|(count, _)| count);
+                let step_bytes = step.map(|(_, bytes)| bytes);
                 // The entries grow while the site saves up for them.
                 let bytes = step.map_or(entry_bytes + entry_bytes / 4, |(_, bytes)| bytes);
                 let is_covered = entry_bytes <= balance;
-                let quote = Some(step_count.or(is_covered.then_some(0)));
+                let quote = Some(step_bytes.or(is_covered.then_some(0)));
                 if std::mem::replace(&mut self.quoted_step, quote) != quote {
                     required_bytes = Some(bytes);
                 }

@@ -351,7 +351,8 @@ impl Uploads {
                 .filter(|lease| lease.manifest.checkpoint_count > peer_count);
             let available_count =
                 (inventory.available).map_or(0, |snapshot| snapshot.manifest.checkpoint_count);
-            if peer.view_limit == Some(available_count) {
+            let is_stepping = inventory.step_links.and_then(|links| links.get(&link));
+            if peer.view_limit == Some(available_count) && is_stepping.is_none() {
                 upload.min_replayed_count = available_count;
             } else if lease.is_none() && peer.is_view_limited() {
                 // Even a manifest would take several minutes of a budget.
@@ -379,7 +380,6 @@ impl Uploads {
                     bytes as usize + peer.count_queued_bytes() >= peer.get_bulk_limit()
                 })
             };
-            let is_stepping = inventory.step_links.and_then(|links| links.get(&link));
             let is_planned = upload.is_streaming
                 && is_stepping.is_none()
                 && lease.is_none()

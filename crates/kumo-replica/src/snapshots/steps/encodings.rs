@@ -43,6 +43,17 @@ impl Encodings {
         Some(step.frames.clone())
     }
 
+    /// The bytes of a step, once it is completely encoded.
+    pub fn find_size(&self, key: Key) -> Option<u64> {
+        let step = self.steps.get(&key).filter(|step| !step.is_running)?;
+        Some(step.frames.count_bytes())
+    }
+
+    /// Whether no step is being encoded.
+    pub fn is_idle(&self) -> bool {
+        !self.steps.values().any(|step| step.is_running)
+    }
+
     /// An encoded step that replaces `plan` for a subscriber at `start_length`, whose checkpoint count is among `counts`.
     pub fn find_shared_step(
         &self,

@@ -7,10 +7,12 @@ use std::{
 
 use kumo_store::FrameList;
 use kumo_sync::{
+    budget::estimate_entry_bytes,
     replication::{Access, EntryExchange, Peer, Peers, Subscriptions, TopicMessage},
     snapshot::Forecast,
     steps::{
-        Delivery, Encoding, StepFrame, StepId, StepMessage, StepPlanner, StepRequest, Subscriber,
+        Delivery, Encoding, StepFrame, StepId, StepMessage, StepPlan, StepPlanner, StepRequest,
+        Subscriber,
     },
     topology::LinkId,
 };
@@ -33,6 +35,9 @@ const WITHHELD_POLL_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_UNCERTIFIED_COUNT: u64 = 1024;
 /// The delivery to a subscriber that keeps up is decided once this share of the margin is unsent or queued.
 const PLANNING_MARGIN_DIVISOR: u64 = 8;
+
+/// During a merge, and after a failure, a step is encoded for a subscriber's budget at most this often.
+const PRICING_INTERVAL: Duration = Duration::from_secs(60);
 
 /// What a confirmer makes its steps from.
 pub(crate) struct StepSources<'a> {
@@ -96,6 +101,10 @@ struct Recipient {
     skipped_entry_count: u64,
     /// The last result of [`Self::locate`].
     position: Position,
+    /// Under a budget, the last step that was encoded to learn its size, with that size.
+    priced_step: Option<(StepId, u64)>,
+    /// The last step whose encoding began for that, and when.
+    last_pricing: Option<(StepId, Duration)>,
 }
 
 #[derive(Default)]
@@ -136,6 +145,14 @@ impl StepSupply {
     /// Whether the peer of `link` gets or awaits a step instead of its next checkpoints.
     pub fn is_stepping(&self, link: LinkId) -> bool {
         (self.recipients.get(&link)).is_some_and(Recipient::is_stepping)
+    }
+
+    /// If the peer of `link` gets steps and no snapshot: the end and the bytes of the last one that was encoded for its
+    /// budget at `peer_count`.
+    pub fn find_priced_step(&self, link: LinkId, peer_count: u64) -> Option<Option<(u64, u64)>> {
+        let recipient = (self.recipients.get(&link)).filter(|recipient| recipient.is_planned)?;
+        let step = (recipient.priced_step).filter(|(id, _)| id.applies_to(peer_count));
+        Some(step.map(|(id, byte_count)| (id.end_count, byte_count)))
     }
 
     /// The links whose peers get steps if they lag, each with whether no snapshot may be recommended to it.
@@ -235,6 +252,7 @@ impl StepSupply {
             {
                 if recipient.transfer.is_none() {
                     recipient.select_step(context, link, subscriptions, sources);
+                    recipient.price_step(context, link, subscriptions, sources);
                 }
                 let Some(Transfer { id, encoding, .. }) = recipient.transfer else {
                     break;
@@ -361,6 +379,7 @@ impl Recipient {
             self.get_sent_count(link, peer, subscriptions),
             chain.checkpoint_count(),
         );
+        let granted_count = peer.view_limit.map(|limit| limit.min(end_count));
         let certain_count = self.get_certain_count(peer);
         let was_withheld = std::mem::take(&mut self.is_withheld);
         self.is_planned = sources.covers(&context.storage, sent_count);
@@ -373,7 +392,9 @@ impl Recipient {
         let planning_bytes = (config.replay_limits.margin_bytes / PLANNING_MARGIN_DIVISOR)
             .min(peer.get_bulk_limit() as u64);
         let is_due = self.is_planned
+            && granted_count.is_none_or(|count| sent_count < count)
             && (self.waiting_since.is_some()
+                || granted_count.is_some()
                 || self.view_count.is_some()
                 || !self.is_streaming
                 || (sent_count < end_count
@@ -385,6 +406,7 @@ impl Recipient {
         else {
             return self.waiting_since = None;
         };
+        let end_count = granted_count.unwrap_or(end_count);
         let partial = self
             .request
             .and_then(|request| request.partial)
@@ -419,6 +441,22 @@ impl Recipient {
         };
         let delivery = match partial {
             Some(_) => Delivery::Step,
+            // Under a budget, only the bytes count.
+            None if granted_count.is_some() => {
+                let saves_bytes = |plan: StepPlan| {
+                    let entry_bytes = estimate_entry_bytes(
+                        plan.id.end_count - sent_count,
+                        plan.end_length - position.confirmed_length,
+                        estimate_bytes(plan.id.end_count),
+                    );
+                    let priced = self.priced_step.filter(|(id, _)| *id == plan.id);
+                    priced.map_or(plan.estimated_bytes, |(_, byte_count)| byte_count) < entry_bytes
+                };
+                match plan.is_some_and(saves_bytes) {
+                    true => Delivery::Step,
+                    false => Delivery::Checkpoints,
+                }
+            }
             // Checkpoints lead through a gap between the differences.
             None if plan.is_none() && !sources.recorder.expects_step(sent_count) => {
                 Delivery::OverdueCheckpoints
@@ -456,6 +494,7 @@ impl Recipient {
                 (partial.id, select_encoding(peer))
             }
             (Some(partial), _) => (partial.id, partial.encoding),
+            (None, Some(plan)) if granted_count.is_some() => (plan.id, Encoding::Modeled),
             (None, Some(plan)) => {
                 let encoding = select_encoding(peer);
                 let shared = (sources.encodings).find_shared_step(
@@ -483,6 +522,49 @@ impl Recipient {
             }
             Some(false) => {}
             None => (self.is_planned, self.is_withheld) = (false, false),
+        }
+    }
+
+    /// Encodes the longest step for a subscriber that waits for its budget. An estimate can be off by a factor of two
+    /// either way, and the site would save up for that long.
+    fn price_step(
+        &mut self,
+        context: &mut Context,
+        link: LinkId,
+        subscriptions: &Subscriptions,
+        sources: &mut StepSources<'_>,
+    ) {
+        let Some(peer) = context.peers.get(link).filter(|_| self.is_planned) else {
+            return;
+        };
+        let sent_count = self.get_sent_count(link, peer, subscriptions);
+        let (index, end_count) = (sources.recorder.index(), context.storage.checkpoint_count());
+        let plan = (peer.view_limit.filter(|limit| *limit <= sent_count))
+            .and_then(|_| index.plan_step([sent_count; 2], end_count, sources.view_bytes));
+        let Some(StepPlan { id, .. }) =
+            plan.filter(|plan| Some(plan.id) != self.priced_step.map(|step| step.0))
+        else {
+            return;
+        };
+        let key = (id, Encoding::Modeled);
+        let is_merging = sources.forecast.backlog_count >= sources.config.interval;
+        let start_at = (self
+            .last_pricing
+            .filter(|(last_id, _)| is_merging || *last_id == id))
+        .map(|(_, time)| time + PRICING_INTERVAL);
+        if let Some(byte_count) = sources.encodings.find_size(key) {
+            self.priced_step = Some((id, byte_count));
+            context.env.wake_now();
+        } else if sources.encodings.is_idle() && context.env.is_due(start_at.unwrap_or_default()) {
+            self.last_pricing = Some((id, context.env.now()));
+            let (reserved_bytes, view_bytes) = (sources.config.reserved_bytes, sources.view_bytes);
+            (sources.encodings).start_step(
+                context,
+                sources.recorder,
+                key,
+                reserved_bytes,
+                view_bytes,
+            );
         }
     }
 
