@@ -44,7 +44,7 @@ def check_delay(hub, devices, name):
 
 def check_budget(fleet):
     hub, relay = fleet.hub, fleet.add_device("relay")
-    tablet = fleet.add_device("tablet", relay=relay)
+    tablet = fleet.add_device("tablet", relay=relay, roles=("writer", "admin"))
     tablet.stop_process()
     tablet.start_process("--uplink-budget-mb-per-day", str(BUDGET_MEGABYTES)).wait_until_ready()
     wait_until(lambda: get_uplink(relay)["budget_member"] == "tablet", "the tablet's budget on the relay")
@@ -55,6 +55,12 @@ def check_budget(fleet):
     check_condition(result["confirmed_length"] >= length, f"kumo sync has ended at {result}, before {length}")
 
     check_delay(hub, [relay, tablet], "second")
+    for name in ("uploaded", "gathered"):
+        receipt = tablet.put_value(name, wait="decided")
+        check_condition(receipt["decision"] or IS_CONTROL, f"the budget has delayed a decision: {receipt}")
+    check_condition(IS_CONTROL or receipt["status"] == "tentative", "a wait for a decision has downloaded the view")
+    tablet.write_operation({"type": "lot.hold", "hold": "recall", "item": "insulin", "lot": "A"})
+    check_condition(poll_until(lambda: hub.list_items("/v1/holds"), 60), "the budget has delayed the site's recall")
     receipt = tablet.put_value("own", wait="confirmed")
     check_condition(receipt["status"] == "confirmed", f"the budget has delayed a waited write: {receipt}")
 

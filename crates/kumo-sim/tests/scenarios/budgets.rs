@@ -4,7 +4,7 @@ use std::{num::NonZeroUsize, time::Duration};
 
 use kumo_log::Hash;
 use kumo_replica::Demand;
-use kumo_sim::{Cluster, ClusterConfig, NodeId, Violation};
+use kumo_sim::{Cluster, ClusterConfig, NodeId, Violation, WriteState};
 
 use crate::support::*;
 
@@ -218,6 +218,40 @@ fn devices_of_a_delayed_site_see_each_others_writes_and_upload_them() -> TestRes
     cluster.run_until(Duration::from_secs(2), |cluster| {
         is_current(cluster, device)
     })?;
+    finish_scenario(&mut cluster)
+}
+
+#[test]
+fn recall_overtakes_a_delayed_view_and_a_protection_ends_the_delay() -> TestResult {
+    let (mut cluster, _, device) = start_camp(Some(1_000))?;
+    let receive = r#"{"type":"stock.receive","site":"north","item":"rice","lot":"A","quantity":9}"#;
+    let issue = receive.replace("receive", "issue");
+    save_operations(&mut cluster, device, &[receive])?;
+    confirm_puts(&mut cluster, 100, 100)?;
+    save_operations(
+        &mut cluster,
+        HUB,
+        &[r#"{"type":"lot.hold","hold":"recall","item":"rice","lot":"A"}"#],
+    )?;
+    run_seconds(&mut cluster, 2)?;
+    let write = cluster.write_operations(device, &[issue], true)?;
+    let state = wait_for_reply(&mut cluster, write)?;
+    assert!(
+        matches!(state, WriteState::Refused(_)) && !is_current(&cluster, device),
+        "{state:?}"
+    );
+
+    save_operations(
+        &mut cluster,
+        HUB,
+        &[r#"{"type":"item.set","item":"salt","protected":true}"#],
+    )?;
+    run_seconds(&mut cluster, 3)?;
+    assert!(is_current(&cluster, device));
+    confirm_puts(&mut cluster, 100, 100)?;
+    run_seconds(&mut cluster, 10)?;
+    assert!(!is_current(&cluster, device));
+    cluster.set_demand(device, Demand::View)?;
     finish_scenario(&mut cluster)
 }
 

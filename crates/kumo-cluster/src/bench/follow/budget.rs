@@ -13,12 +13,13 @@ use tokio::time::{Instant, interval, sleep};
 
 use super::{FOLLOWER_WRITE, SECONDS_PER_DAY};
 use crate::bench::probe::write_with_retry;
-use crate::client::NodeClient;
+use crate::client::{NodeClient, Receipt, repeat_until};
 use crate::launcher::Cluster;
 use crate::output::print_step;
 use crate::verify::{SavedOperations, verify_cluster};
 use crate::workload::{StandardWorkload, is_relative_reversal};
 
+const RECALL: &str = r#"{"type":"lot.hold","hold":"bench","item":"bench","lot":"1"}"#;
 const TICK: Duration = Duration::from_millis(200);
 
 /// The options for a budget.
@@ -54,7 +55,11 @@ pub(super) struct BudgetReport {
     /// The time for which a hub had had an entry that a device of the camp lacked.
     view_age_minutes_max: f64,
     view_age_minutes_mean: f64,
-    /// From the start of a write at the end of the run, until its device has confirmed it. That downloads the view.
+    /// At the end of the run, from the start of a hold on a hub until that device reports it.
+    recall_seconds: f64,
+    /// Then from the start of a write until that device has its decision.
+    decided_write_seconds: f64,
+    /// The same until it has confirmed a second one. That downloads the view.
     confirmed_write_seconds: f64,
 }
 
@@ -149,10 +154,9 @@ impl BudgetArgs {
             .into_iter()
             .collect::<anyhow::Result<()>>()?;
 
-        let start = Instant::now();
-        let receipt = write_with_retry(follower, FOLLOWER_WRITE, &run.saved).await?;
-        follower.wait_for_confirmation(&receipt.id).await?;
-        let confirmed_write_seconds = start.elapsed().as_secs_f64();
+        let recall_seconds = measure_recall(cluster.get_client(0), follower, &run.saved).await?;
+        let decided_write_seconds = measure_write(follower, "decided", &run.saved).await?;
+        let confirmed_write_seconds = measure_write(follower, "confirmed", &run.saved).await?;
 
         print_step("verifying every saved operation, all digests, and a plain replay");
         cluster.get_emulator().set_shaping(false);
@@ -174,9 +178,46 @@ impl BudgetArgs {
             view_age_minutes_mean: convert_age(
                 ages.iter().sum::<Duration>() / ages.len().max(1) as u32,
             ),
+            recall_seconds,
+            decided_write_seconds,
             confirmed_write_seconds,
         })
     }
+}
+
+async fn measure_recall(
+    hub: &NodeClient,
+    follower: &NodeClient,
+    saved: &SavedOperations,
+) -> anyhow::Result<f64> {
+    let start = Instant::now();
+    write_with_retry(hub, RECALL, saved).await?;
+    let fetch_holds = async || {
+        let status: serde_json::Value = follower.get_json("/v1/status").await?;
+        let holds: serde_json::Value = follower.get_json("/v1/holds").await?;
+        Ok([status["reported_holds"].clone(), holds["items"].clone()])
+    };
+    repeat_until(fetch_holds, |lists| {
+        lists.iter().any(|list| list[0]["hold"] == "bench")
+    })
+    .await?;
+    Ok(start.elapsed().as_secs_f64())
+}
+
+/// Returns the seconds until a write has the result that `wait` names.
+async fn measure_write(
+    follower: &NodeClient,
+    wait: &str,
+    saved: &SavedOperations,
+) -> anyhow::Result<f64> {
+    let start = Instant::now();
+    let id = write_with_retry(follower, FOLLOWER_WRITE, saved).await?.id;
+    let path = format!("/v1/operations/{id}?wait={wait}");
+    let has_result = |receipt: &Receipt| {
+        receipt.is_confirmed() || (wait == "decided" && receipt.decision.is_some())
+    };
+    repeat_until(|| follower.get_json(&path), has_result).await?;
+    Ok(start.elapsed().as_secs_f64())
 }
 
 type Streams = Vec<Box<dyn Iterator<Item = String> + Send>>;
