@@ -532,6 +532,8 @@ fn generate_requests() -> Vec<Vec<u8>> {
         "POST /v1/drafts/dispatch?site=north\n\nitem,lot,quantity\nrice,,1".into(),
         "POST /v1/drafts/import/items\n\nitem,name,unit\nrice,Rice,kg".into(),
         "POST /v1/drafts/receipt\n\ns".into(),
+        "POST /v1/drafts/closure\n\ns".into(),
+        "POST /v1/drafts/pick-list?site=b&order=o\n\n".into(),
         "POST /v1/bundle\n\nbundle".into(),
         "GET /v1/events\nlast-event-id: 1-2-3-4\norigin: http://a\nhost: a".into(),
     ];

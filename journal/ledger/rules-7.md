@@ -46,12 +46,16 @@ A second scan of a shipment that had arrived whole passed the precheck under a r
 
 A row for each closed shipment would grow every device's view with its age, or forget the proof of delivery after two periods. The list reads the posting index instead, so it covers
 all history on a hub, including that of earlier releases. The paper number is read from the entry. An offline device has only its site's postings, so it lacks the sender's figures, and the number
-once the entry is pruned. Only the time of an open dispatch is in the view, because a camp needs it offline.
+once the entry is pruned. Only the day of an open dispatch is in the view, because a camp needs its age offline.
+
+The first version stored seconds, and broke the snapshot's budget of 26 bytes per open item. For 1,500 open tasks and handoffs, the snapshot has 38,773 bytes without a time, 38,981 with
+the day, 39,267 with the hour, 39,600 with the minute and 39,826 with the second.
 
 ## Outdated counts
 
 The counters of an outdated count do not show whether it missed another. Rejecting it would make a conflict of each count of a returning device. It now applies, but leaves a loss to the reconciler.
 A surplus still applies at once: deferring it would reject the issues that rely on it.
+On real processes, with 300 rows that two devices counted before the absent one issued from them, rules 6 left 300 conflicts. Rules 7 leave none, and every row equals its shelf (one run).
 
 ## `kv.patch`
 

@@ -29,8 +29,8 @@ pub enum Addition {
     Parts,
     /// The field `order` of a dispatch, and the collection of ended orders.
     Orders,
-    /// A transit row has the time of its dispatch.
-    DispatchTime,
+    /// A transit row has the day of its dispatch.
+    DispatchDay,
     /// An outdated count that may have missed another subtracts no loss, and leaves that to the reconciler.
     DeferredOutdatedCounts,
 }
@@ -45,7 +45,7 @@ impl Addition {
             | Self::KnownProtections
             | Self::Parts
             | Self::Orders
-            | Self::DispatchTime
+            | Self::DispatchDay
             | Self::DeferredOutdatedCounts => RULES_VERSION_7,
         }
     }

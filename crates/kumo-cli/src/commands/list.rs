@@ -62,7 +62,7 @@ pub const SHIPMENTS: List = List::new("/v1/shipments", &["shipment", "from", "to
         "waybill",
         "from",
         "to",
-        "dispatched_at",
+        "dispatched_on",
         "lines",
     ]);
 pub const ORDERS: List = List::new(

@@ -32,7 +32,7 @@ fn list_figures(delivery: &Value) -> Value {
 #[test]
 fn a_closed_shipment_lists_its_parts_and_differences_at_both_ends() {
     let (hub, [mut ben, mut ana]) = start_camp(&[build_dispatch("A", 100)]);
-    let dispatched_at = hub.get_items("/v1/shipments")[0]["dispatched_at"].take();
+    let dispatched_on = hub.get_items("/v1/shipments")[0]["dispatched_on"].take();
     ana.run_json(&[
         "waybill",
         "receive",
@@ -78,7 +78,10 @@ fn a_closed_shipment_lists_its_parts_and_differences_at_both_ends() {
             list_fields(delivery["receipts"].as_array().unwrap(), "kind"),
             json!(["receipt", "closure", "receipt"])
         );
-        assert_eq!(delivery["dispatches"][0]["time"], dispatched_at);
+        assert_eq!(
+            delivery["dispatches"][0]["time"].as_str().unwrap()[..10],
+            dispatched_on
+        );
         assert_eq!(
             list_fields(delivery["receipts"].as_array().unwrap(), "operator"),
             json!(["Ana", null, null])

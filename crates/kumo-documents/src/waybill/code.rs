@@ -138,7 +138,7 @@ pub fn decode_waybill(text: &str) -> Result<ScannedWaybill> {
             to,
             lines,
             waybill,
-            dispatched_at: None,
+            dispatched_on: None,
         },
         expiry_dates,
     ))
@@ -169,7 +169,7 @@ mod tests {
             to: "camp".into(),
             lines: (0..line_count).map(build_line).collect(),
             waybill: Some("WB-1".into()),
-            dispatched_at: None,
+            dispatched_on: None,
         }
     }
 

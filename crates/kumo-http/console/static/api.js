@@ -27,7 +27,7 @@ import { saveFile, tokenStorage } from "./app.js";
  * @property {boolean} [protected]
  * @property {number} [instance]
  * @typedef {{item: string, name: string | null, unit: string | null, barcode: string | null, protected: boolean}} CatalogueItem
- * @typedef {{shipment: string, from: string, to: string, waybill?: string, dispatched_at?: string, lines: {item: string, lot: string, quantity: number}[]}} Shipment
+ * @typedef {{shipment: string, from: string, to: string, waybill?: string, dispatched_on?: string, lines: {item: string, lot: string, quantity: number}[]}} Shipment
  * @typedef {{task: string, site: string, title: string, owner: string | null, instance: number}} Task
  * @typedef {{handoff: string, from: string, to: string, item: string, lot: string, quantity: number, instance?: number, waybill?: string, namedShipments?: string[]}} Handoff The console adds the last two.
  * @typedef {{reservation: string, holder: string, site: string, item: string, lot: string, quantity: number, shortfall?: number, instance: number}} Reservation

@@ -26,6 +26,7 @@ import { createWriteButton } from "./writes.js";
  */
 
 const MAX_NAMED_WRITER_COUNT = 10;
+const DAY_MS = 86_400_000;
 const PAGE_LIMIT = 50;
 /** @type {Record<string, string>} */
 const ENTRY_LABELS = { closure: "closed as short by ", return: "taken back by " };
@@ -42,9 +43,11 @@ export function createPrintout(html, signal) {
   return { page, printButton: createButton("Print", printContent, "primary") };
 }
 
-/** @param {string} [dispatchedAt] */
-export function describeDispatchAge(dispatchedAt) {
-  return dispatchedAt ? `sent ${describeAge((getNodeTime() - Date.parse(dispatchedAt)) / 1000)}` : "";
+/** @param {string} [dispatchedOn] */
+export function describeDispatchAge(dispatchedOn) {
+  if (!dispatchedOn) return "";
+  const dayCount = Math.floor((getNodeTime() - Date.parse(dispatchedOn)) / DAY_MS);
+  return `sent ${new Intl.RelativeTimeFormat("en", { numeric: "auto" }).format(-Math.max(dayCount, 0), "day")}`;
 }
 
 /** @param {Writer[]} writers */

@@ -431,7 +431,7 @@ function createHandoffActions(row, strayReceipts, rulesVersion) {
 async function readHandoffRows(path, query, createRowActions, earlyReceipts = [], shipments = []) {
   const describeWaybill = (/** @type {Handoff} */ row) => {
     const { waybill, handoff } = addPaperNumber(row, shipments);
-    const age = describeDispatchAge(shipments.find(({ shipment }) => shipment === handoff)?.dispatched_at);
+    const age = describeDispatchAge(shipments.find(({ shipment }) => shipment === handoff)?.dispatched_on);
     return `Waybill ${waybill ? `${isolateName(waybill)} · ` : ""}${isolateName(handoff)}${age && ` · ${age}`}`;
   };
   const getKey = (/** @type {Handoff} */ row) => [row.handoff];

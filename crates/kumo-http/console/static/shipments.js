@@ -190,13 +190,13 @@ export async function renderShipments(query, status) {
   for (const line of await addNamedShipments(await getAllItems("/v1/early-receipts")))
     receipts.set(line.handoff, [...(receipts.get(line.handoff) ?? []), line]);
   const tableRows = rows.map((row) => {
-    const { shipment, waybill, from, to, lines, dispatched_at: dispatchedAt } = row.value;
+    const { shipment, waybill, from, to, lines, dispatched_on: dispatchedOn } = row.value;
     const strayNames = row.latest ? findStrayReceipts(row.latest, receipts) : [];
     const replacementButtons =
       row.latest && (status.rules_version ?? 0) >= 5 ? createReplacementButtons(row.latest, receipts) : [];
     const cells = [
       addDetail(waybill ?? shipment, waybill ? shipment : ""),
-      addDetail(`${isolateName(from)} to ${isolateName(to)}`, describeDispatchAge(dispatchedAt)),
+      addDetail(`${isolateName(from)} to ${isolateName(to)}`, describeDispatchAge(dispatchedOn)),
       createElement(
         "div",
         {},

@@ -90,7 +90,7 @@ test("a part on the Waybills page and one on the Handoffs page add up", { skip }
   const { tablets } = await sendWaybill(true);
   await workOffline(tablets[0], async () => {
     await openTab("Waybills");
-    await findButton(findRow("WB-77", /sent (just now|\d+ \w+ ago)/), "Receive").tap();
+    await findButton(findRow("WB-77", /sent (today|yesterday)/), "Receive").tap();
     await page.getByLabel("Arrived: rice").fill("50");
     await saveScreenshot("receive-part");
     await findButton(page, "Save").tap();

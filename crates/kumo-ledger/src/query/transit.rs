@@ -28,9 +28,9 @@ pub struct ShipmentItem {
     /// The label in the dispatch, such as the number of a paper waybill.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub waybill: Option<String>,
-    /// When the goods left, in UTC. It is unknown for a dispatch that was merged before rules version 7.
+    /// The UTC day on which the goods left. It is unknown for a dispatch that was merged before rules version 7.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub dispatched_at: Option<String>,
+    pub dispatched_on: Option<String>,
 }
 
 /// One lot of one item in a shipment.
@@ -134,7 +134,7 @@ impl From<HandoffItem> for ShipmentItem {
                 quantity,
             }],
             waybill: None,
-            dispatched_at: None,
+            dispatched_on: None,
         }
     }
 }
@@ -209,7 +209,7 @@ fn decode_shipments(
         TransitRow {
             mut lines,
             waybill,
-            dispatched_at,
+            dispatched_on,
             ..
         },
     ) = (decode_key(key)?, TransitRow::decode(value)?);
@@ -226,7 +226,7 @@ fn decode_shipments(
         to: convert_text(lines[0].to),
         lines: lines.iter().map(build_line).collect(),
         waybill: waybill.map(convert_text),
-        dispatched_at: dispatched_at.map(|time| crate::audit::format_time(1000 * time as i64)),
+        dispatched_on: dispatched_on.and_then(kumo_schema::format_date),
     })))
 }
 

@@ -19,9 +19,9 @@ const MAX_SERIAL_DIGITS: usize = 6;
 const RECORDS_PREFIX: u8 = 0xff;
 /// Precedes the waybill after an amendment of the dispatch. No UTF-8 text has this byte either.
 const AMENDED_DISPATCH_PREFIX: u8 = 0xfe;
-/// Precede the [`Parts`] and the time of the dispatch, and those the other prefixes. No UTF-8 text has these bytes.
+/// Precede the [`Parts`] and the day of the dispatch, and those the other prefixes. No UTF-8 text has these bytes.
 const PARTS_PREFIX: u8 = 0xfd;
-const DISPATCH_TIME_PREFIX: u8 = 0xfc;
+const DISPATCH_DAY_PREFIX: u8 = 0xfc;
 /// From rules version 6 on, it is set in a stamp that does not identify the dispatch of the row's open lines.
 const UNKNOWN_DISPATCH_BIT: u64 = 1 << 21;
 
@@ -87,8 +87,8 @@ pub struct TransitRow<'a> {
     pub records: Vec<LineRecord>,
     /// From rules version 6 on, whether the last dispatch is amended. Its receipts may expect more than it has.
     pub has_amended_dispatch: bool,
-    /// From rules version 7 on, when the goods of the open lines left, in Unix seconds.
-    pub dispatched_at: Option<u64>,
+    /// From rules version 7 on, the day on which the goods of the open lines left, since 1970.
+    pub dispatched_on: Option<u64>,
     /// From rules version 7 on, at most one record for each route. They can outlast the `lines`.
     pub parts: Vec<Parts>,
 }
@@ -117,10 +117,10 @@ impl<'a> TransitRow<'a> {
             }
             lines.push(line);
         }
-        let (mut dispatched_at, mut parts) = (None, Vec::new());
-        if let [DISPATCH_TIME_PREFIX, rest @ ..] = value {
+        let (mut dispatched_on, mut parts) = (None, Vec::new());
+        if let [DISPATCH_DAY_PREFIX, rest @ ..] = value {
             value = rest;
-            dispatched_at = Some(read_varint(&mut value)?);
+            dispatched_on = Some(read_varint(&mut value)?);
         }
         if let [PARTS_PREFIX, bytes @ ..] = value {
             (parts, value) = codec::decode_prefix("parts", bytes)?;
@@ -137,7 +137,7 @@ impl<'a> TransitRow<'a> {
             waybill,
             records,
             has_amended_dispatch,
-            dispatched_at,
+            dispatched_on,
             parts,
         })
     }
@@ -162,12 +162,12 @@ impl<'a> TransitRow<'a> {
             previous = *line;
         }
         let has_records = !self.records.is_empty();
-        let has_details = self.dispatched_at.is_some() || !self.parts.is_empty();
+        let has_details = self.dispatched_on.is_some() || !self.parts.is_empty();
         if has_details || self.waybill.is_some() || self.has_amended_dispatch || has_records {
             value.push(0);
-            if let Some(time) = self.dispatched_at {
-                value.push(DISPATCH_TIME_PREFIX);
-                emit_varint(time, |byte| value.push(byte));
+            if let Some(day) = self.dispatched_on {
+                value.push(DISPATCH_DAY_PREFIX);
+                emit_varint(day, |byte| value.push(byte));
             }
             if !self.parts.is_empty() {
                 value.push(PARTS_PREFIX);

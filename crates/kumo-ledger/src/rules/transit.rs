@@ -331,8 +331,8 @@ impl Executor<'_> {
         if row.lines.is_empty() {
             row.stamp = compute_row_stamp(name, self.context.id);
         }
-        if let Some((_, time)) = dispatch.filter(|_| self.has(Addition::DispatchTime)) {
-            row.dispatched_at = time;
+        if let Some((_, time)) = dispatch.filter(|_| self.has(Addition::DispatchDay)) {
+            row.dispatched_on = time.map(|time| time / crate::SECONDS_PER_DAY);
         }
         match dispatch.map(|(id, _)| id) {
             _ if !self.has_rules_6() => {}
@@ -396,7 +396,7 @@ impl Executor<'_> {
         }
         if row.lines.is_empty() {
             (row.stamp, row.waybill, row.has_amended_dispatch) = (0, None, false);
-            row.dispatched_at = None;
+            row.dispatched_on = None;
         }
         match row.encode() {
             value if value.len() <= MAX_TRANSIT_ROW_BYTES => self.transaction.put(slot, &value),
