@@ -33,7 +33,7 @@ use crate::peers::{ACTION_COUNT, METHOD_COUNT, action};
 use crate::recovery::{generate_choice_records, generate_lost_chain_bundles};
 
 /// Operations of every type, which apply in this order.
-pub(crate) const OPERATIONS: [&str; 21] = [
+pub(crate) const OPERATIONS: [&str; 19] = [
     r#"{"type":"stock.receive","site":"north","item":"rice","quantity":900,"note":"水","operator":"e\u0301"}"#,
     r#"{"type":"stock.reserve","reservation":"r","site":"north","item":"rice","quantity":9,"holder":"0"}"#,
     r#"{"type":"stock.issue","site":"north","item":"rice","lot":"","quantity":1,"reservation":"r"}"#,
@@ -51,12 +51,6 @@ pub(crate) const OPERATIONS: [&str; 21] = [
     r#"{"type":"kv.put","key":"k","value":{"a": [1.50e1, "\ud83d\ude00\\"], "b": null}}"#,
     r#"{"type":"kv.transact","conditions":[{"key":"k","equals":{"b":null,"a":[15,"😀\\"]}}],"mutations":[]}"#,
     r#"{"type":"kv.transact","conditions":[{"key":"j","absent":true}],"mutations":[{"key":"j","add":2}]}"#,
-    r#"{"type":"order.create","site":"b","order":"o","from":"a","lines":[{"item":"rice","quantity":9}]}"#,
-    r#"{"type":"order.approve","site":"b","order":"o","lines":[{"item":"rice","quantity":5}]}"#,
-    r#"{"type":"shipment.dispatch","shipment":"p","from":"a","to":"b","lines":[{"item":"rice","quantity":2}],"order":"o"}"#,
-    r#"{"type":"order.close","site":"b","order":"o"}"#,
-    r#"{"type":"kv.patch","key":"k","patch":{"a":{"b":null,"c":[1,{}]}}}"#,
-    r#"{"type":"shipment.receive","shipment":"h","from":"a","to":"b","site":"b","lines":[{"item":"rice","expected":5,"quantity":2,"sent":9}],"waybill":"7","closes":true}"#,
     r#"{"type":"batch","operations":[{"type":"kv.delete","key":"k"},{"type":"handoff.cancel","handoff":"h"}]}"#,
     r#"{"type":"conflict.resolve","id":"00000000000000000000000000000000:11"}"#,
 ];
@@ -98,6 +92,16 @@ const ESCROW_OPERATIONS: [&str; 11] = [
     r#"{"type":"escrow.return","site":"north","item":"rice","holder":"0","quantity":1}"#,
 ];
 
+/// The other types and fields that rules version 7 added.
+const RULES_7_OPERATIONS: [&str; 6] = [
+    r#"{"type":"order.create","site":"b","order":"o","from":"a","lines":[{"item":"rice","quantity":9}]}"#,
+    r#"{"type":"order.approve","site":"b","order":"o","lines":[{"item":"rice","quantity":5}]}"#,
+    r#"{"type":"shipment.dispatch","shipment":"p","from":"a","to":"b","lines":[{"item":"rice","quantity":2}],"order":"o"}"#,
+    r#"{"type":"order.close","site":"b","order":"o"}"#,
+    r#"{"type":"kv.patch","key":"k","patch":{"a":{"b":null,"c":[1,{}]}}}"#,
+    r#"{"type":"shipment.receive","shipment":"h","from":"a","to":"b","site":"b","lines":[{"item":"rice","expected":5,"quantity":2,"sent":9}],"waybill":"7","closes":true}"#,
+];
+
 /// A report of chosen legacy rows: one with a value, and one without.
 const LEGACY_REPORT: &[u8] = b"\x02\x02\x01a\x01\x01v\x01b\x00";
 
@@ -105,7 +109,13 @@ const LEGACY_REPORT: &[u8] = b"\x02\x02\x01a\x01\x01v\x01b\x00";
 pub fn generate_seeds() -> BTreeMap<&'static str, Vec<Vec<u8>>> {
     let mut network = run_sample_network(DEFAULT_CONFIRMER_COUNT);
     let operations = OPERATIONS.map(|json| parse_operation(json.as_bytes()).unwrap());
-    let all_json = [&OPERATIONS[..], &LATER_OPERATIONS, &ESCROW_OPERATIONS].concat();
+    let all_json = [
+        &OPERATIONS[..],
+        &LATER_OPERATIONS,
+        &ESCROW_OPERATIONS,
+        &RULES_7_OPERATIONS,
+    ]
+    .concat();
     let parse = |json: &&str| parse_recorded_operation(json.as_bytes()).unwrap();
     let all_operations = Vec::from_iter(all_json.iter().map(parse));
     let runs = [1, 20, 120].map(|entry_count| sign_runs(&operations, entry_count));
@@ -157,7 +167,12 @@ pub fn generate_seeds() -> BTreeMap<&'static str, Vec<Vec<u8>>> {
         ("entry_stream", generate_entry_streams(&runs[1])),
         (
             "steps",
-            Vec::from_iter((0..4).map(|mode| [1, mode, 0, 0, 0].into_iter().chain((0..96_u8).map(|index| index.wrapping_mul(67))).collect())),
+            Vec::from_iter((0..4).map(|mode| {
+                [1, mode, 0, 0, 0]
+                    .into_iter()
+                    .chain((0..96_u8).map(|index| index.wrapping_mul(67)))
+                    .collect()
+            })),
         ),
         ("row_assembly", generate_row_actions()),
         ("row_stream", generate_row_streams(&operations)),
@@ -540,6 +555,7 @@ fn generate_requests() -> Vec<Vec<u8>> {
     let write = |json| format!("POST /v1/operations?wait=confirmed&timeout_ms=9\n\n{json}");
     requests.extend(OPERATIONS.map(write));
     requests.extend(LATER_OPERATIONS.map(write));
+    requests.extend(RULES_7_OPERATIONS.map(write));
     let paths = [
         "operations/$LOG:1?wait=confirmed&timeout_ms=1",
         "conflicts/$LOG:1/competitors?limit=2",
