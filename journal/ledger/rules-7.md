@@ -29,13 +29,16 @@ leaves the flag until a count.
 A warning about unseen parts cannot help an offline clerk, so a closure's loss follows later parts by itself. That reuses the amendment with which an early acceptance follows its offer.
 The posting index replays losses without the receipt counters, so those counters decide only flags and rejections.
 
-The goods model found these in the first version, in 69 of 35,800 histories:
+The goods model found these in the first version, in 69 of 35,600 histories:
 
 | Histories | Cause | Change |
 | --- | --- | --- |
 | 44 | One name had trips on two routes, or two trips at once. A closure took the other trip's goods, and a replay of one site disagreed. | The record is per route. Under a reusable name, a receipt with `sent` neither closes nor reduces a closure. |
 | 14 | The same half was recorded twice, and filled the dispatch. | Two closures with equal goods flag the row, and so does a closure beside a return. **Two plain parts stay undetectable**, and the model no longer generates them. |
 | 11 | A stock row outlived two periods. | That is needed while its line is open. The check allows it. |
+
+Of 30,000 fresh histories, one then failed: a false return preceded its dispatch, so the closure beside it saw no record of it. It now reads the mark that a return leaves on its source.
+The model of one camp passed 80,000 fresh histories.
 
 Tests found three more. The replay of one site dropped a transit row that had only parts. A closure counted as a complete receipt, so the next part looked like its repetition.
 A second scan of a shipment that had arrived whole passed the precheck under a reusable name, because `sent` stood in for the forgotten dispatch.

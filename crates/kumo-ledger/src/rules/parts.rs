@@ -32,8 +32,8 @@ struct PartLine {
     required_quantity: i64,
     /// The closure whose loss the receipt may reduce.
     closure: Option<LastReceipt>,
-    /// Whether a return has ended the line.
-    is_returned: bool,
+    /// Whether a return may have ended the line.
+    may_be_returned: bool,
     /// Whether the goods may be those of another part.
     may_repeat: bool,
 }
@@ -87,7 +87,7 @@ impl Part {
                 closure: last_receipt.filter(|last| {
                     record.is_closed && may_reopen && !last.is_return && last.compute_loss() > 0
                 }),
-                is_returned: last_receipt.is_some_and(|last| last.is_return),
+                may_be_returned: last_receipt.is_some_and(|last| last.is_return),
                 may_repeat: false,
             }
         };
@@ -131,7 +131,7 @@ impl Part {
         // A closure of a shipment that has arrived whole books no loss.
         let has_no_effect = self.closes
             && (self.lines.iter()).all(|line| {
-                line.required_quantity == 0 && line.remainder == 0 && !line.is_returned
+                line.required_quantity == 0 && line.remainder == 0 && !line.may_be_returned
             });
         if !self.fits_dispatch()
             || receipts.is_rejected
@@ -193,7 +193,15 @@ impl Executor<'_> {
         let causes = RecountCauses::STRAY_RECEIPT | RecountCauses::REPEATED_RECEIPT;
         let may_reopen = names_one_trip(shipment.name)
             || (is_trip_known() && !operation.observed.recount_causes.intersects(causes));
-        Part::new(receipt, &row, period, closes, may_reopen)
+        let mut part = Part::new(receipt, &row, period, closes, may_reopen)?;
+        // A return that precedes its dispatch leaves no record of its line, but marks the source.
+        for (line, posting) in part.lines.iter_mut().zip(receipt.transit_postings()) {
+            line.may_be_returned |= closes
+                && self
+                    .find_stock(posting.stock_keys()[0])
+                    .may_have_stray_receipt;
+        }
+        Some(part)
     }
 
     /// Posts the transit of `part`, which is `receipt` and `operation`, to the row `name` in `slot`.

@@ -101,7 +101,9 @@ fn no_row_is_wrong_and_unflagged_after_amendments() {
 
 #[test]
 fn no_row_is_wrong_and_unflagged_with_closures_and_a_raise_from_rules_6() {
-    check_seeds(world::FIRST_CLOSURE_SEED..world::FIRST_CLOSURE_SEED + 200);
+    // A closure beside a false return, and two trips with one name.
+    let pinned_seeds = [4_000_004_157, 4_000_110_692, 4_000_002_791, 4_000_006_434];
+    check_seeds((world::FIRST_CLOSURE_SEED..world::FIRST_CLOSURE_SEED + 200).chain(pinned_seeds));
 }
 
 #[test]
