@@ -26,8 +26,15 @@ const MAX_SIGNATURE_LAG_BYTES: usize = 1 << 20;
 const MAX_SIGNATURE_LAG_BATCHES: usize = 2;
 /// The largest unsigned part that takes in the signed run before it.
 const MAX_DEFERRED_BYTES: usize = 256 << 10;
-/// This many batches at each end of a backlog have all their signatures, and in between every second one.
+/// The batches within this many entry bytes of a stream's start have all their signatures.
+const SIGNED_START_BYTES: usize = 736 << 10;
+/// So do this many at the end of a backlog, and in between every second one.
 const SIGNED_END_BATCH_COUNT: u64 = 3;
+/// The entry bytes of a stream's first batches.
+const FIRST_BATCH_BYTES: usize = 32 << 10;
+/// A later batch has at most the stream's earlier bytes divided by this. A link that is lost before its rate is
+/// measured then loses only a small part of what it has carried.
+const GROWTH_DIVISOR: usize = 3;
 /// The last batches of a backlog shrink to this many entries.
 const MIN_LAST_BATCH_ENTRIES: u64 = 1024;
 
@@ -128,6 +135,11 @@ impl CodedUpload {
         (self.stream.as_ref()).is_some_and(|stream| stream.encoder.is_none())
     }
 
+    /// The entry bytes that the open stream has taken.
+    pub fn count_entry_bytes(&self) -> usize {
+        (self.stream.as_ref()).map_or(0, |stream| stream.entry_byte_count)
+    }
+
     /// Whether the next batch of `pending` on `link` is to be coded.
     pub fn is_preferred(
         &self,
@@ -169,6 +181,8 @@ impl CodedUpload {
             |part: &UnsignedPart| stream.entry_byte_count - part.stream_offset >= max_lag_bytes;
         let split_logs: Vec<_> = stream.unsigned_parts.keys().copied().collect();
         let max_bytes = max_bytes.min(stream.estimate_half_bytes(pending).unwrap_or(max_bytes));
+        let max_bytes =
+            max_bytes.min(FIRST_BATCH_BYTES.max(stream.entry_byte_count / GROWTH_DIVISOR));
         let mut runs = local.take_causal_runs(pending, max_bytes, &split_logs, |log| {
             may_split && !stream.unsigned_parts.get(log).is_some_and(is_overdue)
         });
@@ -178,7 +192,7 @@ impl CodedUpload {
         let stream = self.stream.get_or_insert(new_stream);
         let entry_count: u64 = runs.iter().map(|run| run.slice.entries.len() as u64).sum();
         if !stream.is_thin
-            && stream.next_index >= SIGNED_END_BATCH_COUNT
+            && stream.entry_byte_count >= SIGNED_START_BYTES
             && stream.next_index.is_multiple_of(2)
             && count_entries(pending) >= SIGNED_END_BATCH_COUNT * entry_count
         {

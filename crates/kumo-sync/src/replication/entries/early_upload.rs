@@ -19,8 +19,8 @@ use crate::{
 
 /// The entry bytes of a plain batch, which compress to about one round trip of a satellite uplink.
 const EARLY_BATCH_BYTES: usize = 192 << 10;
-/// The same for coded batches. The first is small, so that the link does not wait for the encoder.
-const EARLY_CODED_BATCH_BYTES: [usize; 3] = [96 << 10, 256 << 10, 384 << 10];
+/// The same for all coded batches together.
+const EARLY_CODED_BYTES: usize = 736 << 10;
 /// Up to this many unconfirmed entries are sent again on a new link. The confirmer may lack them, and would then discard
 /// each later push to their logs, and request it one round trip later.
 const MAX_REPEATED_ENTRIES: u64 = 256;
@@ -138,10 +138,11 @@ impl EntryExchange {
             session.early_pending = self.uploaded_lengths.list_missing(local);
         }
         let missing = std::mem::take(&mut session.early_pending);
-        let max_coded_bytes = EARLY_CODED_BATCH_BYTES.get(session.early_batch_count);
-        let Some(&max_bytes) = max_coded_bytes.filter(|_| !missing.is_empty()) else {
+        let max_bytes = self.uplink_batch_size.limit_to_rate(EARLY_CODED_BYTES);
+        let max_bytes = max_bytes.saturating_sub(session.upload.count_entry_bytes());
+        if missing.is_empty() || max_bytes == 0 {
             return;
-        };
+        }
         session.early_batch_count += 1;
         let (mut rest, upload) = (missing.clone(), &mut session.upload);
         let min_entry_count = self.min_stream_entries.unwrap_or(MIN_STREAM_ENTRIES);
@@ -157,7 +158,9 @@ impl EntryExchange {
                 max_bytes.min(limit),
                 may_split,
             ));
-            session.early_pending = rest.clone();
+            if upload.is_encoding() {
+                session.early_pending = rest.clone();
+            }
         } else if session.early_batch_count == 1
             && let Some(batch) = local.take_batch(&mut rest, EARLY_BATCH_BYTES.min(limit))
         {
