@@ -39,7 +39,7 @@ def check_camp_writes(root):
             position = cluster.hub.find_receipt(entry_id)["position"]
             check_condition(
                 end.get("status") != "confirmed" or position < end["position"],
-                f"the write of {name} has the position {position}, after the backlog's end {end}",
+                f"the write of {name} has the position {position}, and must precede the backlog's end at {end.get('position')}",
             )
 
 

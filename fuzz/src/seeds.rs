@@ -137,6 +137,8 @@ pub fn generate_seeds() -> BTreeMap<&'static str, Vec<Vec<u8>>> {
         log: kumo_log::LogId([7; 16]),
         length: u64::MAX,
     }];
+    let report = kumo_sync::replication::UploadReport(heads.clone());
+    messages.push(report.to_message().encode().to_vec());
     let handover_messages = [
         HandoverMessage::Promised(heads.clone()),
         HandoverMessage::Skip(heads),

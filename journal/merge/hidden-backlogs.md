@@ -23,6 +23,10 @@ after a fork, and when an own entry depends on a hidden one. Hiding therefore de
 A threshold per round would leak a backlog of many short logs, 1,024 entries at a time. A log that was hidden once therefore stays hidden until that part of it is confirmed.
 Staged entries count towards the size, since a backlog's first batch may hold only a few. So do bytes: 200 photographs are a backlog.
 
+**Wrong guess:** that a checkpoint soon follows the upload. With a budget, or behind a long download, it takes hours. A tablet's import then hid all its later writes from
+its neighbors, and one of them issued the same pallet. The relay now reports the lengths that it has uploaded, and only the rest counts as a backlog.
+A plain flag would not do, since the next backlog reaches the view before the flag could change.
+
 ## What counts as an outage
 
 | Option | Result |

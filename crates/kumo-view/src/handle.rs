@@ -91,6 +91,7 @@ pub(crate) struct Inbox {
     /// Whether the worker has looked at `target`, and omitted a backlog of it.
     pub is_target_seen: bool,
     pub backlog_filter: Option<BacklogFilter>,
+    pub uploaded_lengths: Arc<std::collections::BTreeMap<LogId, u64>>,
     pub replication: ReplicationState,
     pub commands: VecDeque<Command>,
     /// See [`ViewHandle::set_snapshot_count`].
@@ -410,6 +411,13 @@ impl ViewHandle {
                 (inbox.backlog_filter, inbox.is_target_seen) = (filter, false);
             });
         }
+    }
+
+    /// Says how much of each log has been sent to a confirmer. No write would wait for those entries, so they are no backlog.
+    pub fn set_uploaded_lengths(&self, lengths: std::collections::BTreeMap<LogId, u64>) {
+        self.shared.signal_worker(|inbox| {
+            (inbox.uploaded_lengths, inbox.is_target_seen) = (Arc::new(lengths), false);
+        });
     }
 
     /// The newest durable view, or `None` until the worker has reached its first target.

@@ -193,6 +193,8 @@ impl Replica {
             Topic::STEPS if is_participant => {
                 (self.snapshots).handle_step_message(context, link, body.decode()?)
             }
+            Topic::UPLOAD_REPORT if is_participant => (self.replicator.exchange_mut())
+                .handle_upload_report(&context.peers, link, body.decode()?),
             Topic::HANDOVER if is_participant && context.storage.is_confirmer(&key) => {
                 (self.replicator).handle_handover_message(link, body.decode()?)
             }

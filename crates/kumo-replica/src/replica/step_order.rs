@@ -77,7 +77,6 @@ pub(crate) const STEP_ORDER: &[Step] = &[
     // The request precedes the first status, to which a confirmer may answer with a snapshot.
     Step::RequestSteps,
     Step::UpdateLinks,
-    Step::UpdateBacklogFilter,
     Step::CompareChains,
     Step::SendMemberUpdates,
     Step::ExchangeQuorumReports,
@@ -87,6 +86,7 @@ pub(crate) const STEP_ORDER: &[Step] = &[
     Step::SelectCheckpointSources,
     Step::ReattachEntries,
     Step::ExchangeEntries,
+    Step::UpdateBacklogFilter,
     Step::UploadAsRemovedMember,
     // An installed snapshot may remove members, so it precedes what is supplied.
     Step::InstallSnapshot,

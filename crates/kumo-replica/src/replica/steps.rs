@@ -191,6 +191,9 @@ impl Replica {
                     None => QuorumState::Outage,
                 };
                 let filter = (self.backlog_visibility).update_filter(state, &mut context.env);
+                if let Some(lengths) = self.replicator.exchange_mut().take_uploaded_lengths() {
+                    self.view.set_uploaded_lengths(lengths);
+                }
                 self.view.set_backlog_filter(filter)
             }
             Step::CompareChains => self.divergence.advance(context, &self.view),

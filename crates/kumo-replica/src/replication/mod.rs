@@ -111,6 +111,10 @@ impl Replicator {
         }
     }
 
+    pub fn exchange_mut(&mut self) -> &mut EntryExchange {
+        &mut self.exchange
+    }
+
     /// The sender is a confirmer.
     pub fn handle_handover_message(&mut self, link: LinkId, message: HandoverMessage) {
         match message {

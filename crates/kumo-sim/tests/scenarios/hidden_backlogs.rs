@@ -129,6 +129,31 @@ fn an_outage_shows_the_backlog_and_later_writes_follow_it() -> TestResult {
 }
 
 #[test]
+fn an_uploaded_backlog_is_shown_although_its_checkpoints_do_not_arrive() -> TestResult {
+    let mut camp = create_camp()?;
+    camp.cluster.set_uplink_rate(camp.relay, u32::MAX);
+    camp.cluster.heal_network();
+    camp.cluster.isolate_nodes(&DEVICES);
+    run_seconds(&mut camp.cluster, 15)?;
+    assert!(!camp.is_backlog_shown(camp.relay) && !camp.is_backlog_shown(camp.neighbor));
+    camp.cluster.heal_network();
+    camp.cluster.stall_bulk_lane(HUB);
+    camp.cluster.run_until(TIMEOUT, |cluster| {
+        cluster.chain().confirmed_length() >= 6_000
+    })?;
+    run_seconds(&mut camp.cluster, 5)?;
+    for node in [camp.relay, camp.neighbor] {
+        assert!(get_status(&camp.cluster, node).has_quorum);
+        let receipt = find_receipt(&camp.cluster, node, camp.backlog_end);
+        assert!(
+            receipt.is_some_and(|receipt| !receipt.is_confirmed),
+            "{receipt:?}"
+        );
+    }
+    finish_scenario(&mut camp.cluster)
+}
+
+#[test]
 fn a_neighbors_bulk_write_is_shown_at_once_in_an_outage() -> TestResult {
     let mut config = ClusterConfig::new(1, 2);
     config.camp_count = NonZeroUsize::new(1);

@@ -33,7 +33,7 @@ mod topic;
 pub mod uncertified_chain;
 
 pub use batch_error::BatchError;
-pub use entries::{EncodeTask, EncodedBatch, EntryExchange, LocalLogs};
+pub use entries::{EncodeTask, EncodedBatch, EntryExchange, LocalLogs, UploadReport};
 pub use link_estimate::{LinkEstimate, MAX_SLOW_RATE};
 pub use message::{
     CheckpointItem, Envelope, LogRange, MESSAGE_FORMAT_VERSION, MergedCheckpoints, Message, Status,

@@ -40,6 +40,8 @@ impl Topic {
     pub const BULLETIN: Self = Self(15);
     /// Entries that wait at one confirmer while their camp uploads to another.
     pub const HANDOVER: Self = Self(17);
+    /// The unconfirmed entries that a site's relay has uploaded.
+    pub const UPLOAD_REPORT: Self = Self(18);
     /// The bytes and the budget of a site's uplink, and what its clients wait for.
     pub const BUDGET: Self = Self(21);
     /// Devices exchange unconfirmed entries while a write waits for them.

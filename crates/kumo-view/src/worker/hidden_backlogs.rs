@@ -38,10 +38,12 @@ pub(super) struct HiddenBacklogs {
 
 impl HiddenBacklogs {
     /// Returns `base` with the checkpoints and the fresh writes of `target`, or `None` if all of `target` is to be shown.
-    /// `base` has everything that was shown. New entries form a backlog from `min_entry_count` on.
+    /// `base` has everything that was shown. New entries form a backlog from `min_entry_count` on, which counts only
+    /// those past `uploaded_lengths`.
     pub fn select_shown(
         &mut self,
         filter: Option<BacklogFilter>,
+        uploaded_lengths: &BTreeMap<LogId, u64>,
         (base, target): (&TailSnapshot, &TailSnapshot),
         min_entry_count: u64,
     ) -> Option<ShownTarget> {
@@ -49,15 +51,17 @@ impl HiddenBacklogs {
         let filter = filter.filter(|_| !target.has_staged_writes())?;
         let (own, foreign): (Vec<_>, Vec<_>) =
             (target.iter_new_entries(base)).partition(|new| new.writer == filter.own_key);
-        let compute_size = |new: &NewEntries| match new.indexes.end - new.indexes.start {
-            count if count >= min_entry_count => count,
-            count => {
-                count.max(target.count_run_bytes(new.slot, new.indexes.clone()) / BYTES_PER_ENTRY)
-            }
-        };
+        let compute_size =
+            |new: &NewEntries, start: u64| match new.indexes.end.saturating_sub(start) {
+                count if count == 0 || count >= min_entry_count => count,
+                count => count.max(
+                    target.count_run_bytes(new.slot, start..new.indexes.end) / BYTES_PER_ENTRY,
+                ),
+            };
         let mut total_size = 0;
         foreign.iter().find(|new| {
-            total_size += compute_size(new);
+            let uploaded_length = uploaded_lengths.get(&new.log).copied().unwrap_or(0);
+            total_size += compute_size(new, new.indexes.start.max(uploaded_length));
             total_size >= min_entry_count
         })?;
         if let Some(max_timestamp_ms) = filter.max_timestamp_ms {
@@ -73,7 +77,8 @@ impl HiddenBacklogs {
 
         let is_hidden = |new: &NewEntries| ends.get(&new.log) > Some(&new.indexes.start);
         let candidates = foreign.iter().filter(|new| !is_hidden(new));
-        let mut sizes = Vec::from_iter(candidates.map(|new| (compute_size(new), new.log)));
+        let mut sizes =
+            Vec::from_iter(candidates.map(|new| (compute_size(new, new.indexes.start), new.log)));
         sizes.sort_unstable();
         let mut fresh_size = 0;
         let fresh = sizes.into_iter().map_while(|(size, log)| {

@@ -61,7 +61,7 @@ impl ViewWorker {
         inbox.is_target_seen = true;
         self.sync_number = inbox.sync_number;
         let published = self.shared.get_published();
-        let filter = inbox.backlog_filter;
+        let (filter, uploaded_lengths) = (inbox.backlog_filter, inbox.uploaded_lengths.clone());
         drop(inbox);
 
         let local_write_count = published.as_ref().map_or(0, |view| view.local_writes.len());
@@ -78,8 +78,12 @@ impl ViewWorker {
         }
         let min_entry_count = self.config.min_deferred_entry_count;
         if let Some((base, local_write_count)) = base
-            && let Some(shown) =
-                (self.hidden_backlogs).select_shown(filter, (base, &target), min_entry_count)
+            && let Some(shown) = (self.hidden_backlogs).select_shown(
+                filter,
+                &uploaded_lengths,
+                (base, &target),
+                min_entry_count,
+            )
         {
             self.status.hidden_entry_count = shown.hidden_count;
             let get_counts =

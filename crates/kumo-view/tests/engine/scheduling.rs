@@ -226,6 +226,17 @@ fn a_backlog_that_was_shown_is_never_hidden_again() {
 }
 
 #[test]
+fn a_backlog_is_shown_once_it_has_been_uploaded() {
+    let mut world = create_bulk_merge();
+    let log = world.writers[4].head().log;
+    for (uploaded_length, expected_length) in [(38_000, 1), (40_000, 40_001)] {
+        (world.handle).set_uploaded_lengths([(log, uploaded_length)].into());
+        world.run_until_idle();
+        assert_eq!(world.read(ViewKind::Latest).length(), expected_length);
+    }
+}
+
+#[test]
 fn an_own_entry_shows_the_backlog_that_it_depends_on() {
     let mut world = create_bulk_merge();
     world.append_operations(LOCAL_MEMBER, 0, &[[ADD, 1, 1]]);

@@ -14,17 +14,21 @@ mod mesh_uplink;
 mod mesh_upload;
 mod sending;
 mod session;
+mod upload_reports;
 
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 use bytes::Bytes;
 use kumo_log::{LogId, Run};
 
-pub use self::coded_upload::{EncodeTask, EncodedBatch};
 use self::{
     batch_size::UplinkBatchSize, early_upload::UploadedLengths, fetching::Request,
     leader_upload::LeaderUpload, mesh_uplink::MeshUplink, mesh_upload::MeshUpload,
-    session::Session,
+    session::Session, upload_reports::UploadReports,
+};
+pub use self::{
+    coded_upload::{EncodeTask, EncodedBatch},
+    upload_reports::UploadReport,
 };
 use super::{LogRange, Peers};
 use crate::topology::{LinkId, LinkKind};
@@ -73,6 +77,7 @@ pub struct EntryExchange {
     is_confirmer: bool,
     uplink_batch_size: UplinkBatchSize,
     uploaded_lengths: UploadedLengths,
+    upload_reports: UploadReports,
     encode_tasks: Vec<EncodeTask>,
     mesh_uplink: MeshUplink,
     leader_upload: LeaderUpload,
@@ -287,6 +292,6 @@ impl EntryExchange {
             deadline = deadline.min(self.request_missing(now, peers, link, local));
         }
         self.measure_mesh_uplink(now, peers);
-        deadline
+        deadline.min(self.send_upload_reports(now, peers, local))
     }
 }
