@@ -27,6 +27,9 @@ Staged entries count towards the size, since a backlog's first batch may hold on
 its neighbors, and one of them issued the same pallet. The relay now reports the lengths that it has uploaded, and only the rest counts as a backlog.
 A plain flag would not do, since the next backlog reaches the view before the flag could change.
 
+**Wrong guess:** that any large batch may be hidden. A tablet saved 20 photographs on a thin link and then a recall, and its neighbor issued that lot. A device now hides only
+entries that are older than their link or than 15 s. Since that trusts two clocks, it also searches hidden entries for urgent operations, and shows everything if it finds one.
+
 ## What counts as an outage
 
 | Option | Result |

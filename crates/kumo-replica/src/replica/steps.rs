@@ -180,11 +180,16 @@ impl Replica {
                 &self.readiness,
             ),
             Step::UpdateBacklogFilter => {
+                let is_confirmer = context.storage.is_confirmer(&context.env.key());
                 let state = match context.peers.local_status().quorum_distance {
-                    Some(_) => QuorumState::Present,
-                    None if !context.storage.is_confirmer(&context.env.key()) => {
-                        QuorumState::NoRoute
+                    Some(_) if is_confirmer => QuorumState::Present,
+                    Some(_) => {
+                        let times = context.peers.iter().map(|(_, peer)| peer.opened_at);
+                        QuorumState::Routed {
+                            newest_link_at: times.max().unwrap_or_default(),
+                        }
                     }
+                    None if !is_confirmer => QuorumState::NoRoute,
                     None if self.anchoring.is_quorum_expected(&mut context.env) => {
                         QuorumState::Paused
                     }

@@ -49,11 +49,10 @@ fn check_merge(cluster: &mut Cluster, node: NodeId, expected_stock: u64) -> Test
 fn a_coded_upload_continues_after_each_lost_link() -> TestResult {
     let mut cluster = create_backlogs(1, 16_000)?;
     cluster.heal_network();
-    // The fourth batch of a link follows the hub's request, by when the three early ones have arrived.
     for _ in 0..2 {
         let count = count_events(&cluster, "coded batch");
         cluster.run_until(TIMEOUT, |cluster| {
-            count_events(cluster, "coded batch") >= count + 4
+            count_events(cluster, "coded batch") >= count + 4 && sum_stock(cluster, 0, "north") > 0
         })?;
         assert!((1..16_000).contains(&sum_stock(&cluster, 0, "north")));
         cluster.reset_links(1);

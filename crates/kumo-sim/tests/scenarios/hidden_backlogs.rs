@@ -154,6 +154,34 @@ fn an_uploaded_backlog_is_shown_although_its_checkpoints_do_not_arrive() -> Test
 }
 
 #[test]
+fn a_neighbors_bulk_write_is_shown_at_once_beside_a_hidden_backlog() -> TestResult {
+    let mut camp = create_camp()?;
+    camp.cluster.heal_network();
+    run_seconds(&mut camp.cluster, 10)?;
+    let write = save_operations(&mut camp.cluster, camp.neighbor, &[PUT; 2_000])?;
+    run_seconds(&mut camp.cluster, 2)?;
+    assert!(find_receipt(&camp.cluster, camp.relay, write).is_some());
+    assert!(!camp.is_backlog_shown(camp.relay));
+    camp.cluster.set_uplink_rate(camp.relay, u32::MAX);
+    finish_scenario(&mut camp.cluster)
+}
+
+#[test]
+fn a_hold_that_follows_a_hidden_backlog_is_shown_at_once() -> TestResult {
+    let mut camp = create_camp()?;
+    camp.cluster.heal_network();
+    run_seconds(&mut camp.cluster, 10)?;
+    assert!(!camp.is_backlog_shown(camp.relay));
+    let truck = DEVICES.iter().sum::<NodeId>() - camp.relay - camp.neighbor;
+    let hold = r#"{"type":"lot.hold","hold":"recall","item":"rice","lot":"7"}"#;
+    let write = save_operations(&mut camp.cluster, truck, &[hold])?;
+    run_seconds(&mut camp.cluster, 2)?;
+    assert!(find_receipt(&camp.cluster, camp.relay, write).is_some());
+    camp.cluster.set_uplink_rate(camp.relay, u32::MAX);
+    finish_scenario(&mut camp.cluster)
+}
+
+#[test]
 fn a_neighbors_bulk_write_is_shown_at_once_in_an_outage() -> TestResult {
     let mut config = ClusterConfig::new(1, 2);
     config.camp_count = NonZeroUsize::new(1);

@@ -79,6 +79,7 @@ impl ViewWorker {
         let min_entry_count = self.config.min_deferred_entry_count;
         if let Some((base, local_write_count)) = base
             && let Some(shown) = (self.hidden_backlogs).select_shown(
+                &*self.shared.application,
                 filter,
                 &uploaded_lengths,
                 (base, &target),

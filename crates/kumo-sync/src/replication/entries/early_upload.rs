@@ -168,6 +168,7 @@ impl EntryExchange {
         }
         let sent = self.uploaded_lengths.record_batch(missing, &rest);
         (session.fresh_writes).record_bulk_batch(sent.keys().copied());
+        session.has_uploaded |= !rest.is_empty();
         for (log, indexes) in sent {
             session
                 .early_ranges

@@ -256,7 +256,10 @@ impl EntryExchange {
                 self.uploaded_lengths.record_batch(before, pending);
                 if !pending.is_empty() {
                     session.has_uploaded = true;
-                    self.uplink_batch_size.record_full_batch(is_slow_link);
+                    // The small first batches of a stream do not show that this link lasts.
+                    if !is_coded || session.upload.count_entry_bytes() >= SLOW_UPLINK_BATCH_BYTES {
+                        self.uplink_batch_size.record_full_batch(is_slow_link);
+                    }
                 }
             }
             session.pending.append(&mut waiting_entries);
