@@ -30,7 +30,8 @@ A device that loses its link after its acceptance still gets the grants. No prot
 
 ## Refills and a hub's part
 
-A return to an absent owner strands the units, so holders refill each other, and an owner without a part divides the remainder too. A hub that is named as the owner
+A return to an absent owner strands the units, so holders refill each other, and an owner without a part divides the remainder too. A holder counts the unreserved
+stock as divided: at first it did not, and it and the owner both refilled a new tablet, to 75 of 100. A hub that is named as the owner
 kept a part, which its camp could not get offline. It now keeps none if the site has devices on its own LAN. Six fault tests needed that part, and got a tablet on another LAN.
 
 ## Measurements

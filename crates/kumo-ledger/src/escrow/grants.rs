@@ -55,7 +55,12 @@ impl<'a> Planner<'a> {
         if self.is_demanded(stock) {
             return Ok(Vec::new());
         }
-        let parts = self.read_parts(stock, &row, holders)?;
+        let mut parts = self.read_parts(stock, &row, holders)?;
+        if parts.len() == holders.len() {
+            // The owner may be dividing the unreserved stock concurrently.
+            let additions = distribute_quantity(&parts, row.unreserved_quantity());
+            (parts.iter_mut().zip(additions)).for_each(|(part, addition)| *part += addition);
+        }
         let (balance, is_divisible) = (
             Balance::new(&parts, row.deficit()),
             self.is_divisible(stock, &row)?,

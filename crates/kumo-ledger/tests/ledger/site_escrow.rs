@@ -142,6 +142,15 @@ fn holders_refill_a_device_while_the_owner_is_unreachable() {
 }
 
 #[test]
+fn holder_refills_no_device_that_the_owner_is_about_to_refill() {
+    let mut view = build_stocked_camp();
+    view.write("bo", build_issue(30));
+    view.write("bo", build_stock("receive", json!({"quantity": 30})));
+    run_nodes(&mut view, &["cy"], &[]);
+    assert_eq!(list_shares(&view), json!({"ana": 30, "cy": 30}));
+}
+
+#[test]
 fn holder_passes_its_share_whatever_its_clock_shows() {
     let mut view = build_stocked_camp();
     demand_shares(&mut view, &["bo"], &build_issue(60));
