@@ -85,6 +85,9 @@ It now has wipes, a second raise during the work, interrupted demands, and prote
 | 1003255 | An admin acknowledged its unconfirmed protection, was wiped, and caught up without it. Its acknowledgement survived. | Nodes acknowledge only a confirmed protection. |
 | 2027020 | Another admin's `site.set` preceded the unconfirmed first protection, so a site had two owners. | With several admins, the owner waits for that confirmation. |
 | 2075440 | Three waiting writes took each other's suppliers for over 15 rounds. | A demand accepts its remaining offers before it starts again. |
+| 3022947 | It then accepted expired offers one by one. | All holders withdraw theirs at the first acceptance. |
+| 3032605 | A return increased the unreserved stock only after a merge, and was probably taken for an inflow without the protection. | Any entry records the unacknowledged protections of its rows. |
+| 3054219 | A count's deficit absorbed the unreserved stock that a restored owner had issued, so its row got no flag. | The age of that stock remains until the owner's own entry leaves none. |
 
 In 1,500 seeds, the model notices a missing flag of old unreserved stock (1 seed) and a missing record of an early inflow (2). It notices none of the first three
 rules for grants above, so unit tests cover those.

@@ -303,10 +303,13 @@ impl<'a> Planner<'a> {
         let loss_count = read_count(Table::OwnerLoss, &[loss_site])?.unwrap_or(u64::MAX);
         self.visit_rows(site, items, |stock, row| {
             // The rules record the age only while the item is protected.
-            if row.unreserved_quantity() > 0
-                && !(self.policies.protected_items.contains(stock.item)
-                    && read_count(Table::UnreservedSince, &stock.names())? >= Some(loss_count))
-            {
+            let count = read_count(Table::UnreservedSince, &stock.names())?
+                .filter(|_| self.policies.protected_items.contains(stock.item));
+            let is_doubtful = match count {
+                Some(count) => count < loss_count && row.quantity() > 0,
+                None => row.unreserved_quantity() > 0,
+            };
+            if is_doubtful {
                 visit(stock, row);
             }
             Ok(())

@@ -104,8 +104,7 @@ impl<'a> Planner<'a> {
         let mut demands = demands
             .filter(|(member, demand)| {
                 self.is_open(member, stock, demand)
-                    || (demand.find_offer(self.writer))
-                        .is_some_and(|offer| offer.accepted_quantity > 0)
+                    || demand.is_accepted && demand.find_offer(self.writer).is_some()
             })
             .peekable();
         if demands.peek().is_none() {

@@ -100,6 +100,7 @@ pub enum Table {
     /// By [entry id](DecisionRow::encode_key): a [`DecisionRow`].
     Decision = b'X',
     /// By site, item and lot: the least checkpoint count of the entries that gave the protected row its unreserved stock.
+    /// It remains until an entry of the owner leaves none.
     UnreservedSince = b'Y',
     /// By item and site: an [`EarlyStockRow`].
     EarlyStock = b'Z',

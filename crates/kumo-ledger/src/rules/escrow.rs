@@ -105,13 +105,23 @@ impl Executor<'_> {
     /// it lost its writes. Records the age of that stock for a later loss. `slot` has the state before `row`.
     #[inline(never)]
     pub(super) fn flag_late_goods(&mut self, slot: Slot, key: StockKey<'_>, row: &mut StockRow) {
+        if self.mode == super::Mode::Precheck {
+            self.record_unacknowledged_protection(key.item);
+        }
         let old_row = self.read_stock(slot);
         let is_counted = row.counts != old_row.counts.advance(row.period - old_row.period);
         let [old_quantity, quantity] = [&old_row, row].map(StockRow::unreserved_quantity);
-        if quantity == 0 && old_quantity > 0 && self.has(Addition::UnreservedAge) {
+        if quantity == 0
+            && old_quantity > 0
+            && self.has(Addition::UnreservedAge)
+            && let Some(is_owner) = self.is_escrow_owner(key)
+        {
             let slot = self.resolve_row(Table::UnreservedSince, &key.names());
-            if self.transaction.get(slot).is_some() {
-                self.transaction.delete(slot);
+            let count: u64 = self.read_record(slot).unwrap_or(0);
+            // The owner may spend that stock until it has another member's entry, so the age remains.
+            match is_owner {
+                true => self.transaction.delete(slot),
+                false => self.transaction.put(slot, &codec::encode(&count)),
             }
         }
         if (quantity <= old_quantity && !is_counted)
@@ -123,14 +133,10 @@ impl Executor<'_> {
         self.record_early_stock(key, old_row);
         if quantity > 0 && self.has(Addition::UnreservedAge) {
             let slot = self.resolve_row(Table::UnreservedSince, &key.names());
-            let old_count = match old_quantity {
-                0 => u64::MAX,
-                _ => self.read_record(slot).unwrap_or(0),
-            };
-            self.write_record(
-                slot,
-                old_count.min(self.find_checkpoint_count().unwrap_or(0)),
-            );
+            let missing_count = if old_quantity == 0 { u64::MAX } else { 0 };
+            let count = (self.read_record(slot).unwrap_or(missing_count))
+                .min(self.find_checkpoint_count().unwrap_or(0));
+            self.transaction.put(slot, &codec::encode(&count));
         }
         let [site_count, mut default_count] = [key.site, EscrowRow::DEFAULT_SITE]
             .map(|site| self.find_record(Table::OwnerLoss, &[site]).unwrap_or(0));

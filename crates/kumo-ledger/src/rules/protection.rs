@@ -237,24 +237,33 @@ impl Executor<'_> {
         }
     }
 
+    /// Returns the stamp of the protection of `item`, if that has every site, and whether the writer has acknowledged it.
+    fn find_acknowledgement(&mut self, item: &[u8]) -> Option<(u64, bool)> {
+        let (writer, version) = (self.context.writer, self.context.rules_version());
+        let row = (self.find_protection(item)).filter(|row| row.has_every_site(version))?;
+        let name = ProtectionRow::format_key_name(&writer.name, &writer.key);
+        let stamp = self.find_record(Table::Acknowledgement, &[item, name.as_bytes()]);
+        Some((row.stamp, stamp == Some(row.stamp)))
+    }
+
+    /// Makes the precheck record a protection of `item` that its writer has not acknowledged. After a merge, any change
+    /// of a row may increase its unreserved stock.
+    #[cold]
+    pub(super) fn record_unacknowledged_protection(&mut self, item: &[u8]) {
+        if let Some((_, false)) = self.find_acknowledgement(item) {
+            self.record_known_protection(item);
+        }
+    }
+
     /// Follows a count of the protected row `key`, or an increase of its unreserved stock. It had `old_row` before. A
     /// writer that lacked the protection may issue those goods, so its site waits for acknowledgements, also once more.
     pub(super) fn record_early_stock(&mut self, key: StockKey<'_>, mut old_row: StockRow) {
-        let version = self.context.rules_version();
-        let Some(ProtectionRow { stamp, .. }) =
-            (self.find_protection(key.item)).filter(|row| row.has_every_site(version))
-        else {
+        let Some((stamp, is_acknowledged)) = self.find_acknowledgement(key.item) else {
             return;
         };
-        let name =
-            ProtectionRow::format_key_name(&self.context.writer.name, &self.context.writer.key);
-        let mut is_early =
-            self.find_record(Table::Acknowledgement, &[key.item, name.as_bytes()]) != Some(stamp);
-        if is_early && self.mode == Mode::Precheck {
-            self.record_known_protection(key.item);
-        }
-        is_early =
-            is_early && self.mode != Mode::Precheck && !self.has_recorded_protection(key.item);
+        let is_early = !is_acknowledged
+            && self.mode != Mode::Precheck
+            && !self.has_recorded_protection(key.item);
         // The result must not depend on whether the view has collected the row.
         old_row.advance_to(self.period);
         let is_new = old_row.balance == 0

@@ -40,10 +40,12 @@ fn each_unit_has_one_spender_and_every_unit_can_be_issued() {
     assert!(failures.is_empty(), "{}", failures.join("\n"));
 }
 
-/// In the first, an admin is wiped before its protection is confirmed. In the second, another admin names an owner meanwhile.
+/// `journal/ledger/grants.md` describes each.
 #[test]
 fn regression_seeds_spend_no_unit_twice() {
-    for seed in [1_003_255, 2_027_020] {
+    for seed in [
+        1_003_255, 2_027_020, 2_075_440, 3_022_947, 3_032_605, 3_054_219,
+    ] {
         History::new(seed, RULES_VERSION).run().unwrap();
     }
 }
