@@ -24,7 +24,7 @@ def check_restore(root):
     length = write_until_snapshot(hub, interval_count=6, row_count=100000, value_bytes=100)
     device.set_connected(True)
     device.wait_for_confirmed_length(length)
-    wait_until(lambda: "fast-forwarded to a snapshot" in device.log_path.read_text(), "the fast-forward")
+    wait_until(lambda: "fast-forwarded to" in device.log_path.read_text(), "the fast-forward")
     if IS_CONTROL:
         device.wait_for_confirmed_length(
             hub.confirm_operations({"type": "kv.put", "key": "next", "value": 1})[0]["position"] + 1

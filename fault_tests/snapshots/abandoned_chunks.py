@@ -106,7 +106,7 @@ def run_test(root):
         while proxy.remaining_bytes > 0 and time.monotonic() < deadline and not is_caught_up() and not is_disk_full():
             time.sleep(0.1)
         time.sleep(2)
-        chunk_bytes = measure_stored_bytes(device, "snapshot")
+        chunk_bytes = sum(measure_stored_bytes(device, directory) for directory in ("snapshot", "steps"))
         print(
             f"connection_index={connection_index} stored_chunk_bytes={chunk_bytes} write={send_write(device)}",
             flush=True,

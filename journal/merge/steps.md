@@ -54,9 +54,24 @@ One run of `kumo bench return` with 3 hubs, 12 camps of 2 devices, 3 million ope
 
 The busiest hub encoded 12 steps for its camps. Its last ones took 130 to 440 kB each.
 
+At full size, the hubs merged after 73.0 s, half of the devices after 77.5 s and the last after 87.4 s. The hubs' four cores were saturated. A camp downloaded
+14.7 MB, in steps of about 4 s that kept its link busy, and a device's peak RSS was 98 MiB at the median and 188 at most. A hub's camps shared almost every step.
+Early steps now start up to 8 s apart, to save the hub's processor and repeated rows. That change is not measured.
+
+`kumo bench merge --confirmers 3 --truck-devices 4 --backlog 60000 --links field`, one verified run each:
+
+| Missed operations | Merged; the upload's floor, s | Download, MB | A truck device's CPU; its view's, s | Its disk writes, MB |
+| --- | --- | --- | --- | --- |
+| 2 million | 27.7; 25.4 | 1.89 | 8.7; 6.2 | 36 |
+| 6 million | 26.2; 23.4 | 3.32 | 6.5; 3.6 | 54 |
+
+The truck's devices merged 0.3 s after the last confirmation. Their CPU time is above the 4.5 s of release 0.4.0, which was measured with 9.36 million missed operations
+on an idle machine. The probable cause is that a truck which has caught up early repeats its unconfirmed entries after later checkpoints.
+
 ## What went wrong
 
 - A modeled step was estimated at 0.4 of its difference's size. It is about 0.14, and the planner now assumes 0.2.
+- That share was five times too low for photos, so a camp got a step with its own values instead of the smaller entries. Values of 1 KiB or more now count in full.
 - The view's layers omit a row that changes and gets its old value back. A device that starts in between needs it, so the recorder lists such keys.
 - A view that lagged for a moment counted as overloaded, and its device lost history for no gain. The lag must now last 1 s.
 - A peer's subscription follows its status by a round trip. In that time the hub recommended a whole snapshot to every returning camp.
@@ -64,7 +79,7 @@ The busiest hub encoded 12 steps for its camps. Its last ones took 130 to 440 kB
 - After a crash between the view's and the chain's part of an installation, the restarted view saw a store ahead of its chain and discarded it.
 - A device built its snapshot 10 to 20 s after a step, from a manifest and a capture in memory. After a restart offline it never built one.
 
-The simulator's scenarios found the fourth and the sixth.
+The simulator's scenarios found the early recommendation and the discarded view.
 
 ## Left
 

@@ -23,6 +23,11 @@ pub struct FrameList {
 }
 
 impl FrameList {
+    /// Ends the list, and moves its file to `path`.
+    pub fn rename_file(self, path: &str) -> Result<(), StoreError> {
+        (self.file_system.rename_file(self.path(), path)).context("rename", self.path())
+    }
+
     /// Creates an empty list at `path`, and its directory if needed.
     pub fn create(file_system: &Arc<dyn FileSystem>, path: &str) -> Result<Self, StoreError> {
         // A clone of an earlier list at this path keeps its content.

@@ -50,7 +50,9 @@ fn leave_device_behind(mut config: ClusterConfig) -> Result<Cluster, Violation> 
 
 /// The same, until the device has built its own snapshot.
 fn leave_device_with_base() -> Result<Cluster, Violation> {
-    let mut cluster = leave_device_behind(create_config(1))?;
+    let mut config = create_config(1);
+    config.snapshots.uses_steps = false;
+    let mut cluster = leave_device_behind(config)?;
     run_seconds(&mut cluster, 610)?;
     Ok(cluster)
 }

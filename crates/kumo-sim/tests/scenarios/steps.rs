@@ -50,13 +50,13 @@ fn disconnect_devices(cluster: &mut Cluster, devices: &[NodeId]) {
     (0..DEVICE).for_each(|hub| cluster.reset_links(hub));
 }
 
-/// The `devices` leave between two snapshot intervals, and miss three writes to each of [`CHANGED_ROW_COUNT`] rows.
+/// The `devices` leave between two snapshot intervals, and miss five writes to each of [`CHANGED_ROW_COUNT`] rows.
 fn leave_devices_behind(config: ClusterConfig, devices: &[NodeId]) -> Result<Cluster, Violation> {
     let mut cluster = start_cluster_with(config)?;
     write_rows(&mut cluster, 3, 1)?;
     cluster.converge()?;
     disconnect_devices(&mut cluster, devices);
-    write_rows(&mut cluster, CHANGED_ROW_COUNT, 3)?;
+    write_rows(&mut cluster, CHANGED_ROW_COUNT, 5)?;
     cluster.set_lane_rate(Some(LINK_RATE));
     Ok(cluster)
 }

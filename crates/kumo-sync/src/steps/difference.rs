@@ -21,6 +21,8 @@ const MAX_DIFFERENCE_COUNT: usize = 256;
 const MAX_DIFFERENCE_BYTES: u64 = 1 << 30;
 /// A modeled step takes about this share of the bytes of its difference.
 const MODELED_SHARE: f64 = 0.2;
+/// The model is assumed to code a value of this size no better than zstd does.
+const LARGE_VALUE_BYTES: usize = 1024;
 /// However often its rows change, a step takes at least this share of the bytes of its differences as steps.
 const MIN_MERGED_SHARE: f64 = 0.05;
 
@@ -33,6 +35,8 @@ pub struct DifferenceInfo {
     pub end_count: u64,
     /// The confirmed length after them.
     pub end_length: u64,
+    /// The approximate size of the changes as a modeled step.
+    pub step_bytes: u64,
     /// The size of the file.
     pub byte_count: u64,
 }
@@ -43,18 +47,20 @@ impl DifferenceInfo {
             start_count,
             end_count,
             end_length,
+            step_bytes,
             ..
         } = self;
-        format!("{DIRECTORY}/{start_count}-{end_count}-{end_length}")
+        format!("{DIRECTORY}/{start_count}-{end_count}-{end_length}-{step_bytes}")
     }
 
     fn parse_name(name: &str, byte_count: u64) -> Option<Self> {
         let numbers: Result<Vec<u64>, _> = name.split('-').map(str::parse).collect();
-        let [start_count, end_count, end_length] = numbers.ok()?.try_into().ok()?;
+        let [start_count, end_count, end_length, step_bytes] = numbers.ok()?.try_into().ok()?;
         (start_count < end_count).then_some(Self {
             start_count,
             end_count,
             end_length,
+            step_bytes,
             byte_count,
         })
     }
@@ -77,14 +83,14 @@ pub struct DifferenceWriter {
 }
 
 impl DifferenceWriter {
-    /// Creates the file of `info`, which leaves up to `reserved_bytes` of the disk free.
+    /// Creates the file of `info`, whose sizes are ignored. It leaves up to `reserved_bytes` of the disk free.
     pub fn create(
         file_system: &Arc<dyn FileSystem>,
         info: DifferenceInfo,
         [start_metadata, end_metadata]: [Vec<u8>; 2],
         reserved_bytes: u64,
     ) -> Result<Self, StoreError> {
-        let frames = FrameList::create(file_system, &info.format_path())?;
+        let frames = FrameList::create(file_system, &format!("{DIRECTORY}/next"))?;
         let header = DifferenceHeader {
             version: FORMAT_VERSION,
             start_metadata,
@@ -92,7 +98,10 @@ impl DifferenceWriter {
         };
         frames.append_frame(&codec::encode(&header), reserved_bytes)?;
         Ok(Self {
-            info,
+            info: DifferenceInfo {
+                step_bytes: 0,
+                ..info
+            },
             frames,
             block: ChangeList::default(),
             reserved_bytes,
@@ -120,6 +129,22 @@ impl DifferenceWriter {
 
     fn write_block(&mut self) -> Result<(), StoreError> {
         let bytes = compress_bytes(&self.block.encode(true));
+        let measure_large = |value: Option<&[u8]>| {
+            (value
+                .map(<[u8]>::len)
+                .filter(|length| *length >= LARGE_VALUE_BYTES))
+            .unwrap_or(0) as f64
+        };
+        let [new_bytes, old_bytes] = self.block.iter().fold([0.0; 2], |[new, old], change| {
+            [
+                new + measure_large(change.value),
+                old + measure_large(change.base),
+            ]
+        });
+        let total_bytes = self.block.count_bytes().max(1) as f64;
+        let share =
+            (new_bytes + (total_bytes - new_bytes - old_bytes) * MODELED_SHARE) / total_bytes;
+        self.info.step_bytes += (bytes.len() as f64 * share) as u64;
         self.block.clear();
         self.frames.append_frame(&bytes, self.reserved_bytes)
     }
@@ -128,10 +153,9 @@ impl DifferenceWriter {
     pub fn finish(mut self) -> Result<DifferenceInfo, StoreError> {
         self.write_block()?;
         self.frames.append_frame(&[], self.reserved_bytes)?;
-        Ok(DifferenceInfo {
-            byte_count: self.frames.count_bytes(),
-            ..self.info
-        })
+        self.info.byte_count = self.frames.count_bytes();
+        self.frames.rename_file(&self.info.format_path())?;
+        Ok(self.info)
     }
 }
 
@@ -331,7 +355,7 @@ impl DifferenceIndex {
             .clone()
             .take_while(|info| info.start_count < max_count)
             .last();
-        let sizes = infos.map(|info| info.byte_count as f64 * MODELED_SHARE);
+        let sizes = infos.map(|info| info.step_bytes as f64);
         let (total_bytes, largest_bytes) = (sizes.clone().sum::<f64>(), sizes.fold(0.0, f64::max));
         let merged_bytes = (view_bytes as f64 + largest_bytes).max(total_bytes * MIN_MERGED_SHARE);
         Some(StepPlan {

@@ -117,6 +117,7 @@ fn write_differences(file_system: &Arc<dyn FileSystem>, views: &[Rows]) -> Diffe
             start_count,
             end_count,
             end_length: end_count,
+            step_bytes: 0,
             byte_count: 0,
         };
         let metadata = [start_count, end_count].map(|count| vec![count as u8]);

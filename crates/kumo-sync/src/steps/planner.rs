@@ -3,7 +3,7 @@
 //! The decision is made for each link alone, from its rate, its lag and the [`Forecast`]. It has no effect on the rate of
 //! confirmation. See `journal/merge/steps.md`.
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 use super::StepPlan;
 use crate::{
@@ -16,12 +16,16 @@ const STEP_DELAY: Duration = Duration::from_secs(2);
 /// A subscriber that lags waits at most this long for a step, and then gets checkpoints until there is one.
 const MAX_WAIT: Duration = Duration::from_secs(10);
 /// A step starts this long after the previous one at the earliest, unless it is the last. Each starts with an empty model,
-/// and carries again the rows that have changed again.
-const MIN_STEP_INTERVAL: Duration = Duration::from_secs(2);
+/// and carries again the rows that have changed again, which costs the confirmer's processor too.
+const STEP_INTERVALS: Range<Duration> = Duration::from_secs(2)..Duration::from_secs(8);
+/// Within those bounds, the interval is this share of the time until the backlog is confirmed.
+const STEP_INTERVAL_SHARE: f64 = 0.2;
 /// The changed rows take the bytes of their coded entries divided by this at most.
 const ROW_DIVISOR: f64 = 3.0;
 /// The same for entries that change more rows than the view has.
 const MAX_ROW_DIVISOR: f64 = 16.0;
+/// Entries that average this many bytes in a pack are mostly values, which a coded stream does not shrink further.
+const LARGE_ENTRY_BYTES: u64 = 1024;
 /// A subscriber that advances by steps returns to checkpoints at this share of the margin.
 const RETURN_MARGIN_SHARE: f64 = 0.125;
 
@@ -76,11 +80,18 @@ impl StepPlanner<'_> {
     pub fn select_delivery(&self, subscriber: &Subscriber) -> Delivery {
         let (forecast, estimate) = (self.forecast, subscriber.estimate);
         let link_rate = estimate.estimate_uplink_rate();
-        let lag = forecast.estimate_lag(
+        let mut lag = forecast.estimate_lag(
             estimate,
             subscriber.lag_bytes,
             subscriber.stored_entry_count,
         );
+        let entry_count = subscriber.lag_entry_count + forecast.backlog_count;
+        // The forecast assumes small entries.
+        if subscriber.lag_bytes > LARGE_ENTRY_BYTES * subscriber.lag_entry_count {
+            (lag.entry_bytes, lag.pack_divisor) = (subscriber.lag_bytes as f64, 1.0);
+            let stored_share = subscriber.stored_entry_count as f64 / entry_count.max(1) as f64;
+            lag.missing_share = (1.0 - stored_share).max(0.0);
+        }
         let (step_bytes, replaced_bytes) =
             (subscriber.plan).map_or((0.0, 0.0), |(plan, pack_bytes)| {
                 (
@@ -103,7 +114,6 @@ impl StepPlanner<'_> {
             // A burst of writes must not cost a device on a fast link its history.
             None => (self.limits.streaming_margin_bytes as f64) + 2.0 * self.view_bytes as f64,
         };
-        let entry_count = subscriber.lag_entry_count + forecast.backlog_count;
         let is_overloaded = subscriber.is_overloaded && entry_count >= forecast.snapshot_interval;
         let is_link_lagging = lag.forecast_bytes(lag.entry_bytes)
             > step_bytes + later_row_bytes + margin_bytes + self.overhead_bytes as f64;
@@ -117,7 +127,9 @@ impl StepPlanner<'_> {
         let wait = subscriber.wait.unwrap_or_default();
         let saves_time = subscriber.plan.is_some()
             && (is_overloaded || replaced_bytes * lag.missing_share > step_bytes);
-        let is_early = expects_later_step && subscriber.wait.is_some() && wait < MIN_STEP_INTERVAL;
+        let interval = Duration::from_secs_f64(lag.seconds * STEP_INTERVAL_SHARE)
+            .clamp(STEP_INTERVALS.start, STEP_INTERVALS.end);
+        let is_early = expects_later_step && subscriber.wait.is_some() && wait < interval;
         match saves_time && !is_early {
             true => Delivery::Step,
             false if expects_later_step && wait < MAX_WAIT => Delivery::Withheld,

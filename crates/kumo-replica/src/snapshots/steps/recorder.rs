@@ -171,6 +171,7 @@ fn write_difference(
         start_count: changes.start.checkpoint_count,
         end_count: changes.end.checkpoint_count,
         end_length: changes.end.digest.length,
+        step_bytes: 0,
         byte_count: 0,
     };
     let metadata = [changes.start, changes.end].map(|point| codec::encode(&point));
