@@ -17,6 +17,9 @@ const MIN_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_IDLE_INTERVAL: Duration = Duration::from_secs(60);
 /// The interval between complete plans is this many times as long as the last one took.
 const INTERVAL_FACTOR: u32 = 200;
+/// Without a restriction, this factor applies instead. Only a complete plan notices the first one, and an overloaded core
+/// stretches even an empty plan.
+const UNRESTRICTED_INTERVAL_FACTOR: u32 = 10;
 const MIN_INCREMENTAL_INTERVAL: Duration = Duration::from_millis(50);
 /// Each limit of the interval after an incremental plan, with the multiple of that plan's duration that applies up to it.
 /// A share passes through up to six plans while a client waits, so a slow or overloaded node gives them more of a core.
@@ -214,8 +217,14 @@ pub(crate) async fn save_automatic_writes(
         };
         let duration = start.elapsed();
         cache = returned_cache;
+        let has_restrictions =
+            (plan.as_ref()).is_ok_and(|(_, restrictions)| !restrictions.is_empty());
         if is_complete {
-            interval = (duration * INTERVAL_FACTOR).clamp(MIN_INTERVAL, MAX_IDLE_INTERVAL);
+            let factor = match has_restrictions {
+                true => INTERVAL_FACTOR,
+                false => UNRESTRICTED_INTERVAL_FACTOR,
+            };
+            interval = (duration * factor).clamp(MIN_INTERVAL, MAX_IDLE_INTERVAL);
             (last_run, next_run_time) = (Some((state, start)), Instant::now() + interval);
             // An incremental plan follows, although the view may stay unchanged.
             incremental_state = None;
@@ -223,8 +232,6 @@ pub(crate) async fn save_automatic_writes(
         } else {
             incremental_state = Some(state);
         }
-        let has_restrictions =
-            (plan.as_ref()).is_ok_and(|(_, restrictions)| !restrictions.is_empty());
         (node.shortage_registry().is_enabled).store(has_restrictions, Ordering::Relaxed);
         incremental_interval = has_restrictions.then(|| match is_complete {
             true => MIN_INCREMENTAL_INTERVAL,
