@@ -89,5 +89,12 @@ It now has wipes, a second raise during the work, interrupted demands, and prote
 | 3032605 | A return increased the unreserved stock only after a merge, and was probably taken for an inflow without the protection. | Any entry records the unacknowledged protections of its rows. |
 | 3054219 | A count's deficit absorbed the unreserved stock that a restored owner had issued, so its row got no flag. | The age of that stock remains until the owner's own entry leaves none. |
 
+Three runs of 100,000 fresh seeds had 2, 3 and 2 failures, so none was clean. The last, from seed 4,000,000 on, leaves these open:
+
+- **4000782.** A receipt records 6 units too many, and a count corrects it. The owner lacks that count, issues 6 and is removed before it uploads that. Another holder can then
+  take 1 unit of an empty shelf. No grant of a holder is involved. It reads as the documented exception for goods that were never delivered, which the model
+  stops excusing once every member has the count. I did not widen that excuse.
+- **4005296.** A recount request for a demoted member follows the final count, so the row needs a second one. Its cause is not traced.
+
 In 1,500 seeds, the model notices a missing flag of old unreserved stock (1 seed) and a missing record of an early inflow (2). It notices none of the first three
 rules for grants above, so unit tests cover those.
