@@ -39,10 +39,12 @@ One run each, on four cores that other builds shared. The cases are those of [th
 | 10 kbit/s on TCP, behind a download | 1,144 | 25.5 | 27.2 |
 
 The third and fourth rows include the handshake. At 10 kbit/s a control message waits behind the bulk bytes that the transport has already released. On TCP the
-first window of 32 KiB takes 26 s there. With `fault_tests/links/recall_waits_behind_download.py` and a round trip of 1.1 s, the recall took 6.8 s on QUIC and 24.6 s on TCP.
+first window of 32 KiB took 26 s there. With `fault_tests/links/recall_waits_behind_download.py` and a round trip of 1.1 s, the recall took 6.8 s on QUIC and 24.6 s on TCP.
+Thin uplinks now start with a small window. Two runs each then took 6.9 and 8.2 s on QUIC, and 4.5 and 5.6 s on TCP.
 
 `kumo bench return` with 3 hubs, 8 camps and 600,000 operations had 559 fresh writes at camps whose own backlog was confirmed. Their median and p99 were
-0.97 and 2.29 s until decided, and 2.57 and 15.14 s until confirmed.
+0.97 and 2.29 s until decided, and 2.57 and 15.14 s until confirmed. At full size they were 1.41 and 17.8 s, and 7.9 and 25.3 s, of 1,730 writes.
+That misses the goal of 3 s. The probable cause is a hub whose view lagged by 2 million entries, since a hub can report only what it has executed.
 
 ## What failed
 
@@ -50,6 +52,8 @@ first window of 32 KiB takes 26 s there. With `fault_tests/links/recall_waits_be
 - After hubs were restored from a backup, a device kept a bulletin of the lost chain until its view reached that count. Its covered count then hid the
   new chain's recalls. A hub now ignores a covered count beyond its own chain. Dropping the bulletin earlier, by its term, failed:
   a restarted leader starts a term that the device has never seen.
+- The new event types broke a strict client of the released API, so they need `bulletins=true`.
+- An amendment could raise the outflow of a lot with a reported hold, and a lagging device called its trace of that lot complete.
 
 ## Checks
 
