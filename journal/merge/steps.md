@@ -86,5 +86,6 @@ The simulator's scenarios found the early recommendation and the discarded view.
 - Coding the keys of existing rows by their rank in the view would save an estimated 0.55 MB of 8.85.
 - A camp that goes offline between two certified snapshots has none that matches its history. Keeping the earlier snapshot, the steps and the checkpoints between them would close that.
 - A new device still downloads whole chunks, and a restart discards a partial one.
+- A step leaves the disk reserve free while it arrives, but its installation in the view store does not check that.
 - A step stays within one epoch, so a change of hubs costs every absent device a snapshot.
 - An overloaded view gets steps only while at least one snapshot interval is unsent or announced. It replays the checkpoints that it stores when a merge ends.

@@ -105,6 +105,7 @@ fn the_chunks_of_a_download_that_no_hub_continues_are_removed() -> TestResult {
 #[test]
 fn a_download_leaves_space_for_local_writes() -> TestResult {
     let mut config = create_config(1);
+    config.snapshots.uses_steps = false;
     config.snapshots.reserved_bytes = 3 << 19;
     let mut cluster = start_with_lagging_device(config)?;
     cluster.set_free_bytes(DEVICE, Some(3 << 20));
@@ -122,6 +123,23 @@ fn a_download_leaves_space_for_local_writes() -> TestResult {
 }
 
 #[test]
+fn a_step_leaves_space_for_local_writes() -> TestResult {
+    for free_bytes in [3 << 20, 5 << 20, 7 << 20, 9 << 20] {
+        let mut config = create_config(1);
+        config.snapshots.reserved_bytes = 3 << 19;
+        let mut cluster = start_with_lagging_device(config)?;
+        cluster.set_free_bytes(DEVICE, Some(free_bytes));
+        cluster.heal_network();
+        run_seconds(&mut cluster, 20)?;
+        let puts = (0..12).map(|key| format_large_put(key, key));
+        save_operations(&mut cluster, DEVICE, &Vec::from_iter(puts))?;
+        cluster.set_free_bytes(DEVICE, None);
+        finish_scenario(&mut cluster)?;
+    }
+    Ok(())
+}
+
+#[test]
 fn a_small_snapshot_is_downloaded_to_a_disk_that_is_smaller_than_the_reserve() -> TestResult {
     let mut config = create_config(1);
     config.snapshots.reserved_bytes = 64 << 20;
@@ -136,6 +154,7 @@ fn a_small_snapshot_is_downloaded_to_a_disk_that_is_smaller_than_the_reserve() -
 #[test]
 fn an_installation_leaves_space_for_local_writes() -> TestResult {
     let mut config = create_config(1);
+    config.snapshots.uses_steps = false;
     config.snapshots.reserved_bytes = 3 << 20;
     let mut cluster = start_with_lagging_device(config)?;
     cluster.heal_network();
@@ -179,6 +198,7 @@ fn a_burst_of_writes_during_a_download_arrives_as_a_second_snapshot() -> TestRes
 fn merged_checkpoints_precede_the_request_of_a_snapshot_and_omit_the_devices_entries() -> TestResult
 {
     let (mut config, delay) = (create_config(1), Duration::from_millis(300));
+    config.snapshots.uses_steps = false;
     (config.network.min_delay, config.network.max_delay) = (delay, delay + delay / 100);
     (config.snapshots.interval, config.camp_count) = (128, std::num::NonZero::new(1));
     let mut cluster = start_cluster_with(config)?;
