@@ -38,6 +38,7 @@ directory and give it a line here. `scripts/check_links.py` checks that.
 - [Silent uplinks, and failover in a merge](merge/failover.md)
 - [Transport: one multiplexed TLS connection with an end-to-end window](merge/transport.md)
 - [QUIC for uplinks, with a controller that the receiver informs](merge/quic.md)
+- [Choosing uplinks by measurement](merge/uplink-choice.md): subflows, slow hubs, a hub's send budget, and thin links
 - [Parity for the end of a burst](merge/parity.md)
 - [Topology: a path-vector tree instead of a relay election](merge/topology.md)
 - [Sharing an uplink between sites on one LAN](merge/shared-uplink.md)

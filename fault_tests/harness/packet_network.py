@@ -4,8 +4,10 @@ Each node has its own loopback IP, so a proxy identifies the sender by its sourc
 """
 
 import asyncio
+import base64
 import collections
 import contextlib
+import os
 import random
 import socket
 import threading
@@ -209,3 +211,13 @@ def put_and_wait(node, key, timeout_ms, value=1):
     """Returns the receipt once it is confirmed, or after `timeout_ms`."""
     operation = {"type": "kv.put", "key": key, "value": value}
     return node.write_operations([operation], wait="confirmed", timeout_ms=timeout_ms)[0]
+
+
+def write_random_values(node, byte_count):
+    """Saves values of 3,000 incompressible bytes, `byte_count` in all, and returns the last key."""
+    operations = [
+        {"type": "kv.put", "key": f"report-{index}", "value": base64.b64encode(os.urandom(3000)).decode()}
+        for index in range(byte_count // 3000)
+    ]
+    node.write_operations(operations)
+    return operations[-1]["key"]

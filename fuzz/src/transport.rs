@@ -40,6 +40,9 @@ pub fn check_transport(input: &[u8]) {
                 fuzzing::parse_stream(payload, usize::from(parameter) + 1),
                 fuzzing::parse_stream(payload, usize::MAX),
             ),
+            1 if parameter % 8 == 4 => {
+                assert!(fuzzing::apply_subflow_packets(payload) <= payload.len());
+            }
             1 if parameter % 2 == 1 => {
                 let rates = fuzzing::apply_datagrams(payload);
                 assert!(rates.iter().all(|rate| (100.0..2e6).contains(rate)));

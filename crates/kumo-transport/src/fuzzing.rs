@@ -11,6 +11,12 @@ use crate::{
     address_book::AddressBook,
     connection::inbox::Inbox,
     gossip::Gossip,
+    multipath::{
+        SubflowId,
+        message::{Packet, UplinkMessage},
+        receiver::SegmentReceiver,
+        sender::SegmentSender,
+    },
     quic::{
         datagram::Datagram,
         peer_parameters::read_min_ack_delay_micros,
@@ -85,4 +91,28 @@ pub fn read_min_ack_delays(bytes: &[u8]) -> [Option<u64>; 2] {
     [Side::Server, Side::Client].map(|side| {
         read_min_ack_delay_micros(&TransportParameters::read(side, &mut { bytes }).ok()?)
     })
+}
+
+/// Decodes `bytes` as a message of the uplinks channel, and as consecutive packets of two subflows, which it passes to a
+/// sender and a receiver. Returns the bytes of the frames that are delivered.
+pub fn apply_subflow_packets(mut bytes: &[u8]) -> usize {
+    codec::decode::<UplinkMessage>("uplink message", bytes).ok();
+    let (mut sender, mut receiver) = (SegmentSender::new(None), SegmentReceiver::default());
+    sender.add_subflow(SubflowId(1));
+    let (mut now, mut byte_count) = (Duration::ZERO, 0);
+    while let Ok(((is_further, delay_ms, packet), rest)) =
+        codec::decode_prefix::<(bool, u16, Packet)>("packet", bytes)
+    {
+        (bytes, now) = (rest, now + Duration::from_millis(delay_ms.into()));
+        sender.poll_segment(now, true, 0, |length| Some(vec![0; length].into()));
+        let id = SubflowId(is_further.into());
+        match packet {
+            Packet::Segment(segment) => drop(receiver.insert_segment(id, segment)),
+            Packet::Acknowledgment(value) => drop(sender.handle_acknowledgment(now, id, value)),
+        }
+        while let Some(frames) = receiver.take_frames(1) {
+            byte_count += frames.len();
+        }
+    }
+    byte_count
 }

@@ -314,7 +314,7 @@ impl Targets {
     /// The hubs' addresses, in the order in which a device of `site` prefers them.
     ///
     /// Hubs of the same site come first, spread by device. The others are spread by site: evenly
-    /// if the settings list the sites, and by hash otherwise. The fallbacks are always spread by hash.
+    /// if the settings list the sites, and by hash otherwise. The sites of one hub have distinct first fallbacks, and the rest are spread by hash.
     pub fn list_hubs(&self, site: SiteId) -> Vec<Address> {
         let (mut local, mut remote, mut sites) = (Vec::new(), Vec::new(), BTreeSet::new());
         for (address, target) in self.iter_targets(false) {
@@ -335,7 +335,10 @@ impl Targets {
             hubs.rotate_left(first_index as usize);
         }
         // In one fixed order, all sites whose hubs have failed would move to the same next one.
-        if let Some(fallbacks) = remote.get_mut(1..) {
+        if let hub_count @ 2.. = remote.len() as u64 {
+            remote.swap(1, 1 + (site_number / hub_count % (hub_count - 1)) as usize);
+        }
+        if let Some(fallbacks) = remote.get_mut(2..) {
             fallbacks.sort_by_cached_key(|address| compute_shuffle_key((site, address)));
         }
         local.append(&mut remote);

@@ -85,3 +85,14 @@ fn a_camp_stops_moving_once_every_hub_is_about_as_slow() {
     }
     assert_eq!(network.uplink_up_count, 2);
 }
+
+#[test]
+fn the_camps_of_a_failed_hub_move_to_different_hubs() {
+    let mut network = start_converged(0, 8, 56, 1);
+    network.crash(3);
+    network.run_for(MINUTE / 4);
+    for hub in (0..8).filter(|hub| *hub != 3) {
+        let camps = (8..64).filter(|camp| find_hub(&network, *camp..camp + 1) == Some(hub));
+        assert_eq!(camps.count(), 8);
+    }
+}

@@ -159,6 +159,7 @@ impl Connector {
             is_urgent: false,
             tries_quic: false,
             is_uplink_down: false,
+            is_thin: false,
             defers_handshake: false,
         };
         if let Ok(established) = self.dial(&address, options).await {
@@ -204,6 +205,9 @@ impl Connector {
                 sleep(DEFERRAL_DELAY.mul_f64(1.0 + rand::random::<f64>()) * u32::from(is_remote))
                     .await;
             }
+            if options.tries_quic && options.is_thin {
+                return Box::pin(self.dial_over_thin_link(address)).await;
+            }
             if options.tries_quic {
                 return Box::pin(self.race_handshakes(address, options)).await;
             }
@@ -219,6 +223,8 @@ pub(crate) struct DialOptions {
     pub is_urgent: bool,
     pub tries_quic: bool,
     pub is_uplink_down: bool,
+    /// Whether the site's last uplink was thin.
+    pub is_thin: bool,
     /// Whether the handshake with a remote peer waits for [`DEFERRAL_DELAY`] after its first answer.
     pub defers_handshake: bool,
 }

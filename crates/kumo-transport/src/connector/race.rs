@@ -128,6 +128,40 @@ impl Connector {
         Ok(fallback)
     }
 
+    /// Dials with one handshake at a time, since two would overflow the queue of a thin link. Small packets find the
+    /// start of a contact. TCP is used if it answers and UDP does not.
+    pub async fn dial_over_thin_link(&self, address: &Address) -> io::Result<Established> {
+        let quic = async {
+            let remote = *resolve_address(address).await.ok()?.first()?;
+            self.wait_for_udp(remote, true).await;
+            Some(remote)
+        };
+        let tcp = async {
+            let socket = self.connect_socket(address, false).await;
+            sleep(EARLY_TIMEOUT * u32::from(socket.is_ok())).await;
+            socket
+        };
+        let remote = tokio::select! {
+            Some(remote) = quic => remote,
+            socket = tcp => return Ok(Box::pin(self.tls.connect(socket?)).await?.into()),
+        };
+        let mut quic = self.quic.clone();
+        quic.is_thin = true;
+        match timeout(
+            3 * EARLY_TIMEOUT,
+            Box::pin(quic.connect(remote, self.source_ip)),
+        )
+        .await
+        {
+            Ok(Ok(session)) => Ok(session.into()),
+            _ => Ok(
+                Box::pin(self.tls.connect(self.connect_socket(address, true).await?))
+                    .await?
+                    .into(),
+            ),
+        }
+    }
+
     /// Reports a QUIC connection to the hub at `address`, which then replaces its TCP link. Without
     /// an answer, that link stays.
     pub async fn upgrade_link(self, address: Address, remote: SocketAddr) {

@@ -72,8 +72,8 @@ impl Engine {
                 _ => is_urgent,
             },
             tries_quic,
-            // Repeated first packets of QUIC would fill a thin link.
-            is_uplink_down: self.topology.is_uplink_down() && is_last_hub.is_none(),
+            is_uplink_down: self.topology.is_uplink_down(),
+            is_thin: is_last_hub.is_some(),
             defers_handshake: is_last_hub == Some(false),
         };
         self.dials.start(&self.connector, address, options);
@@ -141,6 +141,8 @@ impl Engine {
         if let Some(state) = self.links.get(&link)
             && let Some(address) = &state.dialed
             && self.may_use_quic(address)
+            // A second handshake would take much of a short contact.
+            && self.uplinks.is_thin_uplink_hub(address).is_none()
         {
             tokio::spawn(
                 self.connector

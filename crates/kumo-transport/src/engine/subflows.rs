@@ -59,6 +59,7 @@ impl Engine {
             is_urgent: true,
             tries_quic: matches!(owner, Owner::Relay(..)) && self.may_use_quic(&address),
             is_uplink_down: false,
+            is_thin: false,
             defers_handshake: false,
         };
         let (connection, inputs) = (self.allocate_link_id(), self.inputs.clone());

@@ -29,6 +29,8 @@ const HANDSHAKE_BYTES: u64 = 3_000;
 /// How long after a device's last probes an idle uplink probes it, and a saturated one.
 const IDLE_PROBE_INTERVAL: Duration = Duration::from_secs(3_600);
 const LOADED_PROBE_INTERVAL: Duration = Duration::from_secs(300);
+/// A round can meet a moment with no queue, so a site whose devices fit one round repeats it once, after this long.
+const REPEATED_PROBE_DELAY: Duration = Duration::from_secs(2);
 /// The time for a new uplink and its site to settle before an idle round.
 const IDLE_PROBE_DELAY: Duration = Duration::from_secs(5);
 /// Round trips that differ by less, besides a share of their length, may be those of one uplink.
@@ -102,6 +104,8 @@ struct Record {
     is_proven: bool,
     idle_probe_at: Duration,
     loaded_probe_at: Duration,
+    /// Whether the next probes under load repeat the last ones.
+    is_repeating: bool,
     trial_at: Duration,
     failure_count: u32,
 }
@@ -415,7 +419,12 @@ impl Planner {
             let record = self.records.entry(Carrier::Device(*key)).or_default();
             record.idle_probe_at = now + IDLE_PROBE_INTERVAL;
             if rate.is_some() {
-                record.loaded_probe_at = now + LOADED_PROBE_INTERVAL;
+                record.is_repeating =
+                    !record.is_repeating && self.devices.len() <= MAX_DEVICES_PER_ROUND;
+                record.loaded_probe_at = match record.is_repeating {
+                    true => now + REPEATED_PROBE_DELAY,
+                    false => now + LOADED_PROBE_INTERVAL,
+                };
             }
         }
         let byte_count = (keys.len() as u64 + 1) * PROBE_BYTES;

@@ -46,6 +46,8 @@ use peer_parameters::ParameterCheck;
 
 /// The round trip that is assumed until it is measured. The first packet is repeated after three.
 const INITIAL_ROUND_TRIP: Duration = Duration::from_millis(500);
+/// The same on a thin link, where a repeated first packet would displace the handshake's last one.
+const THIN_INITIAL_ROUND_TRIP: Duration = Duration::from_millis(1_300);
 /// An acknowledgment is sent after more than this many packets, or after this time.
 const ACKNOWLEDGMENT_THRESHOLD: (u8, Duration) = (15, Duration::from_millis(80));
 /// The UDP payload of an IPv6 packet of 1,500 bytes.
@@ -75,6 +77,8 @@ pub(crate) struct Quic {
     strict_server: ServerConfig,
     outdated_handshakes: OutdatedHandshakes,
     counters: Arc<ByteCounters>,
+    /// Whether outbound connections are expected to be on a thin link.
+    pub is_thin: bool,
 }
 
 impl Quic {
@@ -102,6 +106,7 @@ impl Quic {
             strict_server,
             outdated_handshakes: tls.outdated_handshakes.clone(),
             counters,
+            is_thin: false,
         }
     }
 
@@ -141,7 +146,7 @@ impl Quic {
         remote: SocketAddr,
     ) -> io::Result<QuicSession> {
         let (path, mut config) = (SharedPath::new(), self.client.clone());
-        config.transport_config(create_transport_config(&path));
+        config.transport_config(create_transport_config(&path, self.is_thin));
         // An IP address as the name makes rustls omit the server name extension.
         let connecting = endpoint.connect_with(config, remote, "0.0.0.0");
         finish_handshake(connecting.map_err(io::Error::other)?, Some(local_ip), path).await
@@ -153,7 +158,7 @@ impl Quic {
             false => &self.server,
         };
         let (path, mut config) = (SharedPath::new(), server.clone());
-        config.transport_config(create_transport_config(&path));
+        config.transport_config(create_transport_config(&path, false));
         let local_ip = incoming.local_ip();
         let session =
             finish_handshake(incoming.accept_with(Arc::new(config))?, local_ip, path).await?;
@@ -190,7 +195,7 @@ fn create_reset_key(secret: [u8; 32]) -> Arc<hmac::Key> {
     Arc::new(hmac::Key::new(hmac::HMAC_SHA256, &secret))
 }
 
-fn create_transport_config(path: &SharedPath) -> Arc<TransportConfig> {
+fn create_transport_config(path: &SharedPath, is_thin: bool) -> Arc<TransportConfig> {
     let mut acknowledgments = AckFrequencyConfig::default();
     acknowledgments
         .ack_eliciting_threshold(ACKNOWLEDGMENT_THRESHOLD.0.into())
@@ -208,8 +213,12 @@ fn create_transport_config(path: &SharedPath) -> Arc<TransportConfig> {
         .max_idle_timeout(None)
         .stream_receive_window(rate::MAX_WINDOW_BYTES.into())
         .receive_window(streams::UNKNOWN_KEY_WINDOW_BYTES.into())
-        .initial_rtt(INITIAL_ROUND_TRIP)
-        .mtu_discovery_config(Some(discovery))
+        .initial_rtt(if is_thin {
+            THIN_INITIAL_ROUND_TRIP
+        } else {
+            INITIAL_ROUND_TRIP
+        })
+        .mtu_discovery_config((!is_thin).then_some(discovery))
         .ack_frequency_config(Some(acknowledgments))
         // noq-proto 1.7 limits each datagram of a batch to the size of the first. After a small
         // loss probe, it panics on a frame that does not fit into the second.
