@@ -12,6 +12,8 @@ use crate::multipath::planner::Load;
 
 /// An uplink with fewer bytes per second in either direction is slow.
 const MAX_SLOW_HUB_RATE: f64 = 500e3;
+/// Less traffic than this has not caused a queue: the hub's heartbeats alone need as much.
+const MIN_HUB_RATE: f64 = 2e3;
 /// The links to other hubs that are pinged.
 pub(crate) const PINGED_LINK_COUNT: usize = 3;
 /// The time between pings while the hub is idle, and while bulk data waits.
@@ -75,7 +77,7 @@ impl Direction {
                 .clone()
                 .all(|samples| 3 * samples.delayed_count >= 2 * samples.count)
             && 4 * period.timer_samples.delayed_count < period.timer_samples.count;
-        let is_slow = has_queue && rate < MAX_SLOW_HUB_RATE;
+        let is_slow = has_queue && (MIN_HUB_RATE..MAX_SLOW_HUB_RATE).contains(&rate);
         self.slow_period_count = (self.slow_period_count + 1) * u32::from(is_slow);
         self.slow_rate
             .take_if(|(slow_rate, _)| rate > 3.0 * *slow_rate);
@@ -127,17 +129,23 @@ impl HubMeter {
     /// Records the seconds that a ping took to the hub on `link`, and that its pong took back, each on the two clocks.
     /// A delay is `None` if one of the two processes may have caused it.
     pub fn record_delays(&mut self, now: Duration, link: LinkId, delays: [Option<f64>; 2]) {
-        for (direction, delay) in self.directions.iter_mut().zip(delays) {
-            let Some(delay) = delay else { continue };
+        let mut queue_delays = [None; 2];
+        for (index, direction) in self.directions.iter_mut().enumerate() {
+            let Some(delay) = delays[index] else { continue };
             let (base, time) = direction.base_delays.entry(link).or_insert((delay, now));
             *base = delay.min(*base + (now - *time).as_secs_f64() * MAX_CLOCK_DRIFT);
-            *time = now;
-            match now < direction.busy_until {
-                true => {
-                    (direction.period.samples.entry(link).or_default()).record_delay(delay - *base)
-                }
+            (*time, queue_delays[index]) = (now, Some(delay - *base));
+            if now >= direction.busy_until {
                 // Without traffic, a longer delay is a longer path.
-                false => *base += (delay - *base) / 8.0,
+                *base += (delay - *base) / 8.0;
+            }
+        }
+        for (index, direction) in self.directions.iter_mut().enumerate() {
+            if let Some(delay) = queue_delays[index].filter(|_| now < direction.busy_until) {
+                // A busy machine on the path delays both directions.
+                let opposite_delay = queue_delays[1 - index].unwrap_or(0.0);
+                let samples = direction.period.samples.entry(link).or_default();
+                samples.record_delay(delay - 2.0 * opposite_delay);
             }
         }
     }
@@ -210,6 +218,7 @@ mod tests {
     #[test]
     fn a_slow_camp_a_slow_peer_a_fast_uplink_and_a_busy_processor_are_no_slow_uplink() {
         assert_eq!(measure_hub(8_000, [0; 3], 0), None);
+        assert_eq!(measure_hub(100, [200; 3], 0), None);
         assert_eq!(measure_hub(8_000, [200, 200, 0], 0), None);
         assert_eq!(measure_hub(12_000_000, [200; 3], 0), None);
         assert_eq!(measure_hub(8_000, [200; 3], 100), None);

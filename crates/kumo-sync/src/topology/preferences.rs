@@ -14,12 +14,16 @@ const MIN_YIELD_DURATION: Duration = Duration::from_secs(1_800);
 const HUB_RATE_LIFETIME: Duration = Duration::from_secs(3_600);
 /// A relay leaves a hub with a slow uplink only for one that is this many times faster, or has reported none.
 const MIN_HUB_RATE_RATIO: u32 = 3;
+/// How long a relay stays with a slow hub if another has been slow too. The cause is then probably common to all.
+const HUB_CHANGE_DELAY: Duration = Duration::from_secs(300);
 
 #[derive(Debug, Default)]
 pub(super) struct Preferences {
     /// When this device gave its uplink up for a faster one. It then leaves the relay's role to any other.
     pub yielded_at: Option<Duration>,
     takeover_end: Duration,
+    /// The earliest time at which to leave a slow hub.
+    hub_change_at: Duration,
     /// The bytes per second of each hub that has a slow uplink, and until when that counts.
     hub_rates: BTreeMap<PublicKey, (u32, Duration)>,
 }
@@ -100,6 +104,9 @@ impl Topology {
             return;
         };
         let rates = &mut self.preferences.hub_rates;
+        if rate.is_some() && !rates.is_empty() && !rates.contains_key(&hub) {
+            self.preferences.hub_change_at = now + HUB_CHANGE_DELAY;
+        }
         match rate {
             Some(rate) => rates.insert(hub, (rate, now + HUB_RATE_LIFETIME)),
             None => rates.remove(&hub),
@@ -140,7 +147,11 @@ impl Topology {
     }
 
     /// The hub to dial in place of a slow one. A hub that does not answer is passed over.
-    pub(super) fn find_faster_hub(&self) -> Option<Address> {
+    pub(super) fn find_faster_hub(&mut self, now: Duration) -> Option<Address> {
+        if now < self.preferences.hub_change_at {
+            self.schedule_update_at(self.preferences.hub_change_at);
+            return None;
+        }
         self.find_hub_uplink()
             .filter(|_| self.is_slow_hub(&self.route.path[0].key))?;
         let hubs = self

@@ -271,7 +271,7 @@ impl Topology {
         }
         if let Some(address) = self
             .find_takeover_address(now)
-            .or_else(|| self.find_faster_hub())
+            .or_else(|| self.find_faster_hub(now))
         {
             return Some(address);
         }

@@ -81,9 +81,21 @@ fn a_camp_stops_moving_once_every_hub_is_about_as_slow() {
     network.uplink_up_count = 0;
     for rate in [60_000, 70_000, 50_000, 50_000] {
         report_hub_rate(&mut network, 3, rate);
+        network.run_for(6 * MINUTE);
+    }
+    // The last move returns to the preferred hub.
+    assert_eq!(network.uplink_up_count, 3);
+}
+
+#[test]
+fn a_camp_does_not_try_one_slow_hub_after_another() {
+    let mut network = start_converged(0, 15, 1, 1);
+    network.uplink_up_count = 0;
+    for _ in 0..20 {
+        report_hub_rate(&mut network, 15, 30_000);
         network.run_for(MINUTE / 6);
     }
-    assert_eq!(network.uplink_up_count, 2);
+    assert_eq!(network.uplink_up_count, 1);
 }
 
 #[test]

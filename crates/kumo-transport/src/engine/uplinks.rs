@@ -305,6 +305,8 @@ impl Engine {
                 self.uplinks.successor = None;
                 self.topology.yield_uplink(now);
             }
+            // A budget delays the view more than any hub does, and a move costs a handshake.
+            UplinkMessage::HubRate { .. } if self.uplinks.is_metered => {}
             UplinkMessage::HubRate { rate } => self.topology.set_hub_rate(now, link, rate),
             UplinkMessage::Thinness { is_thin } if self.is_site_link(link, LinkKind::Upstream) => {
                 self.set_thin_uplink(is_thin.then_some(None));
