@@ -8,8 +8,8 @@ Release 0.4.0 chose a site's relay by key, its hub by name and its transport by 
 
 | Case | 0.4.0 | Now | Limit |
 | --- | --- | --- | --- |
-| 240,000 operations, uplinks of 512 and 10,000 kbit/s with no delay, s | 23.5 | L4A | 1.4 |
-| The same with 50 and 10,000 | 218 | L4B | 1.4 |
+| 240,000 operations, uplinks of 512 and 10,000 kbit/s with no delay, s | 23.5 | 3.8; 4.0 in an unoptimized build at a load of 365 | 1.4 |
+| The same with 50 and 10,000 | 218 | 5.7 in that build | 1.4 |
 | The same with three of 512 | 23.5 | 8.6 | 7.8 |
 | 1.5 MB from a laptop with 8 Mbit/s, beside a relay with 20 kbit/s, s | Over 120 | 2 | 1.5 |
 | 1.5 MB where UDP gets 32 of 512 kbit/s, s | Over 120 | 47 | 26 |
@@ -40,7 +40,7 @@ a second design. The transport therefore cuts the bulk channel's frames into seg
 The price is head-of-line blocking: every segment waits for the bytes that the relay's connection had already taken.
 
 - With 512 and 10,000 kbit/s, the first version took 3.8 s, and 13.3 s with 50 and 10,000. A TCP link with a round trip under 10 ms had a LAN's window of 512 KiB, and
-  had taken 244 kB before the subflow opened. Such an uplink now gets that window only once it has delivered 2 MB/s.
+  had taken 244 kB before the subflow opened. Such an uplink now gets that window only once it has delivered 2 MB/s. The goal of 3 s has not been shown on idle cores.
 - After misleading probes, the first planner tried the next four devices, and the next. It now waits five minutes.
 - In one of two downloads, a round missed one of two equal uplinks. The rate controller empties its queue once per period, which is the likely cause. A small site repeats the round once.
 
@@ -59,7 +59,7 @@ The table has the longest wait of a control message in a hub's queue, in ms, in 
 | **The same, with 12 ms added to each span** (on a later base, where no budget gives 1,083, 139 and 908) | 164 | 58 | 463 |
 
 The pacer acted on a queue that was a round trip old, and did not count control messages. Short spans let the rate grow in three round trips instead of eight, but a least delay that
-includes a queue then overstates it. That caused the 463 ms after the pause. A link now ignores its pings until one was sent into an empty queue. SEED18
+includes a queue then overstates it. That caused the 463 ms after the pause. A link now ignores its pings until one was sent into an empty queue. These seeds were not run again after that.
 
 The budget has a cost. With real processes, 5 hubs of 30 Mbit/s and 300,000 operations, hubs merged after 2.8 and 3.1 s against 2.7 and 2.9, and TCP camps after 3.3 and 3.4 s against 2.8 and 3.0.
 On 3 overloaded cores the camps took 16.9 s against 12.8. Seed 7 confirmed everything after 17.8 s against 14.1 on the later base, and after 12.0 against 12.1 on the earlier one.
@@ -77,7 +77,7 @@ On a link that is up for 30 s in 90, release 0.4.0 opened 29 uplinks in 8 contac
 | The queue counts in the overdue time, and other handshakes wait | 11 uplinks in 4 contacts, from three devices. The link was recorded as thin only after the hub's first status, which the other handshakes delayed. |
 | It is recorded at once, and dials in flight restart | One relay, and 9 uplinks in 6 contacts. QUIC's repeated first packet, the probe of the packet size and TCP's handshake overflow a queue of one packet. |
 | TCP only | One relay, one hub and one uplink in each of the 5 later contacts. |
-| One handshake at a time, and no later change to QUIC | WINDOWS |
+| One handshake at a time, and no later change to QUIC | With 15 hubs: one relay, two uplinks in the first contact that connected, and then one to the same hub in each of the next two. |
 
 The first contact after a start still loses about 14 s, because repeated first packets of QUIC need twice the link's rate.
 
