@@ -3,4 +3,88 @@
 ## Problem
 
 A camp that wrote nothing downloaded 50 to 890 MB a day. Only a [thin link](thin-links.md) got merged checkpoints, and a link that is fast
-but billed could not say so. Nothing counted a site's bytes, and nothing could limit them.
+but billed could not say so. Nothing counted a site's bytes, and nothing could limit them. The goals were 6 kbit/s with no setting, and with
+5 MB a day a view of at most 2 hours, a recall in 2 minutes, and a waited write in 5 s.
+
+All runs shared their machine with builds, at load averages of 30 to 250. Bytes are those of the link emulator, with IP headers.
+
+## Following without a setting
+
+`kumo bench follow --links field`, 15 hubs, 28 writes a second with client-chosen keys, one verified run each:
+
+| Build | Down; up, kbit/s |
+| --- | --- |
+| Packs every 0.5 s, as in 0.4.0 | 48.4; 4.8 |
+| Merged messages every 5 s | 6.2; 0.9 |
+| Merged messages every 10 s, the default, on `starlink` | 6.35; 0.44 |
+
+The goal of 6 in both directions together is not shown. The last run lasted 40 s, so one message more or less changes it by a quarter.
+
+In the second run, a message had 3,250 bytes for 140 entries, of which the certificate has 600. Packet headers, acknowledgments and heartbeats were
+1.9 kbit/s in both directions together, and the hub sent a progress report every 10 s.
+
+| Option | Result |
+| --- | --- |
+| Gather on every uplink, always | Not built. A quiet fleet's single write would wait for no gain. A token bucket sends the first messages at once. |
+| Decide by the link's rate | Wrong for Starlink, which is fast and billed. The round trip of 20 ms decides. |
+| Keep merged streams during a merge | Not built. Each link has its own encoder, where the shared coded stream has one per hub. |
+| Fewer heartbeats without a budget | Not built. They are 0.5 kbit/s, and decide the time of a failover. |
+
+Pacing must end for all that a client may wait for. The list grew by reading the callers: the site's own entries, a change of the membership, the tail of a merge and
+its reconciles, a receipt of a foreign entry, and the holders of shares on another LAN, who are told by a request.
+
+## Who decides under a budget
+
+| Option | Result |
+| --- | --- |
+| The relay unsubscribes while it is in debt | Not built. The hub then reports its count four times a second, and a site with one byte of credit downloads a whole merge. |
+| The hub counts the site's bytes | Not built. It sees neither other hubs' links nor failed dials, and the count would be lost with the hub. |
+| **The site counts, and the hub grants what the balance covers** | Chosen. Only the hub knows what an update costs. An idle site sends nothing, because its allowance stands until it is used. |
+
+A token bucket needs no schedule. Entries are granted only while they arrive more slowly than the budget, since they would otherwise use up the
+balance that the next step needs. A step's bytes grow less than its length, so saving up converges to the shortest interval that the budget can pay for.
+
+`wait=confirmed` overrides the budget, because its contract is a view that has the entry. Answering it with a decision would break existing clients.
+Own writes are gathered too: one upload and its decision take an estimated 1 kB, so a camp's 16,000 writes a day would take 16 MB one by one.
+
+## What failed
+
+- The first grants used the planner's estimate of a step. It was 2.4 times too low for one step (149 against 356 kB), and 1.75 times too high for the next.
+  Correcting it by the last step's error multiplied the two, and the site got no update in 8 hours. The hub now encodes the step, and quotes its size.
+- The first count of TCP bytes classified a connection at its first pong. A new device does not know its hub as one by then, and counted nothing.
+- A change of the membership waited for the next gathered upload, because its request had ended. The simulator found that.
+- With a starved link emulator, hubs took their own uplinks for slow, and relays moved to another hub every 5 s. Such runs took 18 to 31 kbit/s, and say nothing about following.
+
+## The age of the view at 5 MB a day
+
+`kumo bench follow --confirmers 3 --items 50 --links field --uplink-budget-mb-per-day 5 --seconds 105`, in real time, one verified run:
+
+| Measure | Result | Goal |
+| --- | --- | --- |
+| The idle link, both directions, MB a day | 0.58 | |
+| A recall, s | 0.5 | 120 |
+| `wait=decided`, s | 0.7 | 5 |
+| `wait=confirmed` on a view of 2 minutes, s | 0.9 | 5 |
+| `wait=confirmed` on a view of 8.5 hours, s, from a run with `--speedup 144` | **16.6** | 5 |
+
+No run of a compressed day with the final pricing was valid: the writers' uplinks were saturated. The hubs' steps from one base had 427 kB for 66,000 entries,
+871 kB for 329,000 and 1,029 kB for 599,000. At 28 writes a second, the budget covers a step after about 5 hours. That age is computed, not measured.
+
+The goal of 2 hours is missed, and no schedule can meet it. The codec alone needs 741 kB for the rows that 200,000 field operations change
+(`compression --data field --missed-operations 200000 --backlog 10 --age-days 24 rows`). That is 8.9 MB a day, where 4.4 are left beside the idle link.
+
+| Part of that step | kB |
+| --- | --- |
+| The keys of new tasks, which are random UUIDs | 237 |
+| The rest of the tasks | 60 |
+| Shipments in transit, with their notes | 200 |
+| Stock rows | 160 |
+| Others | 84 |
+
+A camp needs few of those rows, but every replica is whole. Reaching 2 hours needs replication by site, or about 10 MB a day.
+
+## Partial messages
+
+A checkpoint is stored whole, and the transport kept an interrupted message only in memory. Dividing packs into pieces would have lost their coding, and needed a
+new message. The transport now appends a slow message from a hub to a file every second, under the digest by which it already resumed. That works with a hub of 0.4.0.
+It relies on the hub sending the same bytes again, which holds for the first message of a subscription. Checkpoints that have arrived without a certificate are still only in memory.

@@ -42,4 +42,4 @@ Staying thin after one long round trip was rejected on paper, since one lost pac
 of its round trip reaches 1 s. With the command above and a warmup of 120 s, that alone took the download from 6.9 to 4.0 kbit/s, the lag from 184 to 119 entries,
 and the slowest own write from 4.6 to 3.2 s, in one run each.
 
-A fast but metered link still cannot be declared thin.
+Since then, [every uplink gets merged checkpoints](budget.md).
