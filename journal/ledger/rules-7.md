@@ -54,6 +54,9 @@ once the entry is pruned. Only the day of an open dispatch is in the view, becau
 The first version stored seconds, and broke the snapshot's budget of 26 bytes per open item. For 1,500 open tasks and handoffs, the snapshot has 38,773 bytes without a time, 38,981 with
 the day, 39,267 with the hour, 39,600 with the minute and 39,826 with the second.
 
+A page reads all of its site's postings. After 100,000 shipments of 5 lines from one depot to 150 camps, a page of 50 took 0.31 to 0.35 s at the depot and 0.07 to 0.08 s at a camp,
+and one delivery note 0.09 s. After 1,000 shipments, each took at most 0.02 s. These are three HTTP requests each, to a hub on two cores beside other builds.
+
 ## Outdated counts
 
 The counters of an outdated count do not show whether it missed another. Rejecting it would make a conflict of each count of a returning device. It now applies, but leaves a loss to the reconciler.
