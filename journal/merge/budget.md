@@ -67,7 +67,13 @@ Own writes are gathered too: one upload and its decision take an estimated 1 kB,
 | `wait=confirmed` on a view of 2 minutes, s | 0.9 | 5 |
 | `wait=confirmed` on a view of 8.5 hours, s, from a run with `--speedup 144` | **16.6** | 5 |
 
-No run of a compressed day with the final pricing was valid: the writers' uplinks were saturated. The hubs' steps from one base had 427 kB for 66,000 entries,
+**The one compressed day with the final pricing failed** (`--confirmers 3 --links field --data field --uplink-budget-mb-per-day 5 --speedup 216 --seconds 330`).
+The site got no update in 20 hours, and spent 0.7 MB a day. A recall took 8.5 s, a decided write 1.0 s, and `wait=confirmed` 143 s, after which all digests were equal.
+The processors were starved and the writers' uplinks saturated, but the status suggests a bug: the site had 28 checkpoints and was "downloading", while its hub priced steps from count 30.
+A relay reports no balance until it has reached the granted count, and nothing times that out. Why it did not reach the count is unknown. A grant that ends at a checkpoint
+without a stored certificate would explain it.
+
+The hubs' steps from one base had 427 kB for 66,000 entries,
 871 kB for 329,000 and 1,029 kB for 599,000. At 28 writes a second, the budget covers a step after about 5 hours. That age is computed, not measured.
 
 The goal of 2 hours is missed, and no schedule can meet it. The codec alone needs 741 kB for the rows that 200,000 field operations change
