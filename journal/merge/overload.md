@@ -65,3 +65,5 @@ unshaped downlinks made the hubs send 19 GB. It showed only that a hub's four co
 
 The fourth question is whether steps, with the smallest backlogs first, overlap the download with the confirmation, and what then limits the merge.
 On 32 cores, five hubs have idle cores and 25 camps a quarter of the rows, so it needs the full size again.
+
+That run found the hubs' cores saturated. The fifth question is what the resulting changes to intake, priorities, the index and the spacing of steps gain, at the same size.
