@@ -40,7 +40,7 @@ a second design. The transport therefore cuts the bulk channel's frames into seg
 The price is head-of-line blocking: every segment waits for the bytes that the relay's connection had already taken.
 
 - With 512 and 10,000 kbit/s, the first version took 3.8 s, and 13.3 s with 50 and 10,000. A TCP link with a round trip under 10 ms had a LAN's window of 512 KiB, and
-  had taken 244 kB before the subflow opened. Such an uplink now gets that window only once it has delivered 2 MB/s. The goal of 3 s has not been shown on idle cores.
+  had taken 244 kB before the subflow opened. Such an uplink now gets that window only once it has delivered 2 MB/s. The goal of 3 s is missed so far: the relay's uplink still carries 190 to 275 kB, and no run had idle cores.
 - After misleading probes, the first planner tried the next four devices, and the next. It now waits five minutes.
 - In one of two downloads, a round missed one of two equal uplinks. The rate controller empties its queue once per period, which is the likely cause. A small site repeats the round once.
 
@@ -77,9 +77,10 @@ On a link that is up for 30 s in 90, release 0.4.0 opened 29 uplinks in 8 contac
 | The queue counts in the overdue time, and other handshakes wait | 11 uplinks in 4 contacts, from three devices. The link was recorded as thin only after the hub's first status, which the other handshakes delayed. |
 | It is recorded at once, and dials in flight restart | One relay, and 9 uplinks in 6 contacts. QUIC's repeated first packet, the probe of the packet size and TCP's handshake overflow a queue of one packet. |
 | TCP only | One relay, one hub and one uplink in each of the 5 later contacts. |
-| One handshake at a time, and no later change to QUIC | With 15 hubs: one relay, two uplinks in the first contact that connected, and then one to the same hub in each of the next two. |
+| One handshake at a time, and no later change to QUIC | With 15 hubs, at a load of 150 to 750: one relay, and 11 uplinks to 3 hubs in 8 contacts. Six contacts had one uplink. |
 
-The first contact after a start still loses about 14 s, because repeated first packets of QUIC need twice the link's rate.
+That run confirmed 2,858 of 10,000 operations, against none in 0.4.0, which is about 6% of the contacts' capacity. Why it is so little was not traced. In an earlier run's log, a new link's first
+coded batches had 12 to 14 kB, which is 11 s each. The first contact after a start loses 14 s or all of its time, probably because repeated first packets of QUIC need twice the link's rate.
 
 ## The camps of lost hubs
 
