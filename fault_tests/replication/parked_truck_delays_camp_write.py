@@ -18,6 +18,10 @@ def is_relay(cluster, device):
     return any(peer["name"] == cluster.hub.name for peer in device.get_status()["peers"])
 
 
+def count_peers(node):
+    return len(node.get_status()["peers"])
+
+
 def write_values(node, count):
     operations = [{"type": "kv.put", "key": "photo", "value": os.urandom(150).hex()} for _ in range(count)]
     return node.write_operations(operations)[-1]["id"]
@@ -26,8 +30,14 @@ def write_values(node, count):
 def check_camp_writes(root):
     with Cluster(root, 1, 1, 3, "--links", "field", "--uplink", "up_kbit=50,rtt_ms=100,loss_percent=0") as cluster:
         truck, *camp = sorted(cluster.devices, key=lambda device: is_relay(cluster, device))
-        cluster.isolate_nodes(truck)
+        # The first uplink was opened before its shaping, and has the send window of a LAN.
+        cluster.isolate_nodes(truck, cluster.hub)
         entry_ids = [write_values(truck, 1 if IS_CONTROL else REQUEST_LINES) for _ in range(REQUEST_COUNT)]
+        for node in (truck, cluster.hub):
+            wait_until(lambda node=node: not node.get_status()["peers"], f"the end of the links of {node}", 120)
+        wait_until(lambda: all(count_peers(device) == 1 for device in camp), "the camp's own link alone", 120)
+        cluster.isolate_nodes(truck)
+        wait_until(lambda: all(device.get_status()["quorum"] for device in camp), "the camp's quorum", 120)
         cluster.isolate_nodes()
         wait_until(lambda: cluster.hub.is_confirmed(entry_ids[0]), "the start of the upload", 120)
         writes = {device.name: device.put_value("claim", device.name)["id"] for device in camp}

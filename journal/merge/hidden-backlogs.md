@@ -63,4 +63,6 @@ One hub, a camp of four devices on 50 kbit/s up and 250 down, and a truck with 2
 | Another device | 19 | 1.0 to 1.1 |
 | Any device, after a gap of 20 s at the arrival | 206 | 1.8 |
 
+In `returning_camps_overload_hubs --pause`, the worst hub applied each entry 1.001 times, against 1.2 to 1.8 with the timers.
+
 The truck's own claim still follows its backlog. So does that of a device which restarts while it holds the backlog.

@@ -21,6 +21,9 @@ The useful share of the lossy link is thus 18%, and the goal is 60%. These stand
 - **The start of a link.** On a steady 10 kbit/s link, the first operation was confirmed after 46 s, and the wire carried 39 kB more than the messages. From then on the upload used 78% of the rate.
 - **A lost link loses each log's unsigned part,** half a run on average. After a cut, a relay now sends whole runs until a link has carried 512 KiB of entries. That was not measured.
 
+The small first batches cost a steady link nothing measurable. A truck of 30 devices with 240,000 operations on `field`, which had missed none, uploaded 6.51 bytes per operation
+and merged in 26.7 s. An earlier build took 6.78 bytes and 29.5 s, on busier cores.
+
 Resuming the codec's model across links was not built. It needs the same relay and hub, and with small batches a cold stream still took 6.5 bytes per operation.
 
 ## A change of hub
