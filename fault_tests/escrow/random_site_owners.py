@@ -13,7 +13,7 @@ from fault_tests.harness.cluster import Cluster
 from fault_tests.harness.operations import build_protection, build_stock
 from fault_tests.harness.options import BINARY, OLD_BINARIES, get_option
 from fault_tests.harness.scenario import check_condition, log_step, run_scenario
-from fault_tests.harness.waiting import poll_until
+from fault_tests.harness.waiting import poll_until, wait_until
 
 RANDOM = random.Random(int(get_option("seed", 1)))
 FIRST_BINARY = OLD_BINARIES["0.4.0"] if get_option("mixed", "false") == "true" else BINARY
@@ -39,7 +39,7 @@ def restart_node(cluster, node, is_wiped=False):
 
 
 def run_test(root):
-    options = ["--node-binary", FIRST_BINARY]
+    options = ["--node-binary", FIRST_BINARY, *([] if FIRST_BINARY == BINARY else ["--rules-version", 6])]
     with Cluster(root, 1, 2, 5, *options, "--period-entries", get_option("period", 1 << 24)) as cluster:
         hub, shelves, receipts = cluster.hub, {(site, item): 0 for site in SITES for item in ITEMS}, []
         for node in cluster.nodes:
@@ -92,6 +92,9 @@ def run_test(root):
                 node.binary = BINARY
                 restart_node(cluster, node)
         wait_until_idle(cluster)
+        if FIRST_BINARY != BINARY:
+            wait_until(lambda: hub.send_request("POST", "/v1/rules/upgrade")[0] in (200, 400), "the raise")
+            wait_until_idle(cluster)
         time.sleep(10)
         log_step(hub.list_items("/v1/sites"), hub.get_status()["length"], len(receipts))
         rejected = [receipt for receipt in map(hub.get_receipt, receipts) if receipt["outcome"] != "applied"]
