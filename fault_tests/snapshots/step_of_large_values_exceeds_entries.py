@@ -15,7 +15,9 @@ VALUE_COUNT, VALUE_BYTES = 125, 30_000
 def write_photos(node):
     for start in range(0, VALUE_COUNT, 25):
         keys = [f"{node}/{index}" for index in range(start, start + 25)]
-        node.write_operations([{"type": "kv.put", "key": key, "value": generate_text(VALUE_BYTES * 4 // 3)} for key in keys])
+        node.write_operations(
+            [{"type": "kv.put", "key": key, "value": generate_text(VALUE_BYTES * 4 // 3)} for key in keys]
+        )
 
 
 def check_download(network):
