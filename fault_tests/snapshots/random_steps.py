@@ -5,6 +5,7 @@ by the fault `upgrade`, and --budget=MEGABYTES for the first camp.
 """
 
 import collections
+import contextlib
 import os
 import random
 import shutil
@@ -245,9 +246,11 @@ class Run:
         log_step("checked")
 
     def synchronize_camp(self):
-        while True:
-            next(d for d in self.devices if d.binary == BINARY).send_request("POST", "/v1/sync")
-            time.sleep(2)
+        device = next(device for device in self.devices if device.binary == BINARY)
+        with contextlib.suppress(*CONNECTION_ERRORS):
+            while True:
+                device.send_request("POST", "/v1/sync")
+                time.sleep(2)
 
 
 def check_steps(root):
