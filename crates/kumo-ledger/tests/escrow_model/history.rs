@@ -112,12 +112,12 @@ fn is_awaited(has_idle_members: bool, node: usize) -> bool {
     node != UNLIMITED_DEVICE || !has_idle_members
 }
 
-/// Returns what `operation` adds to reservations.
+/// Returns what `operation` reserves of an owner's stock. A holder's `escrow.grant` only moves a share.
 fn sum_granted_quantities(operation: &Value) -> u64 {
     let get_quantity = |object: &Value| object["quantity"].as_u64().unwrap();
     match operation["type"].as_str().unwrap() {
         "stock.reserve" => get_quantity(operation),
-        "escrow.divide" | "escrow.grant" => (operation["shares"]
+        "escrow.divide" => (operation["shares"]
             .as_array()
             .unwrap()
             .iter()

@@ -457,11 +457,11 @@ fn a_repaired_device_regains_recent_history_that_starts_within_a_checkpoint() ->
 
 /// Returns a cluster whose disconnected device stores 40 checkpoints that its view needs 80 s to apply, and the
 /// device's write in the last of them.
-fn start_with_lagging_view() -> Result<(Cluster, WriteId), Violation> {
+fn start_with_lagging_view(uses_steps: bool) -> Result<(Cluster, WriteId), Violation> {
     let mut config = create_config(1);
     config.view.step_entry_count = 4;
-    // With steps, the device would stop storing checkpoints once its view lags.
-    config.snapshots.uses_steps = false;
+    // With `uses_steps`, the device may stop storing checkpoints once its view lags.
+    config.snapshots.uses_steps = uses_steps;
     let mut cluster = start_cluster_with(config)?;
     cluster.converge()?;
     cluster.set_view_delay(DEVICE, Duration::from_secs(2));
@@ -474,42 +474,47 @@ fn start_with_lagging_view() -> Result<(Cluster, WriteId), Violation> {
 
 #[test]
 fn a_stored_snapshot_is_installed_without_applying_the_stored_checkpoints() -> TestResult {
-    let (mut cluster, write) = start_with_lagging_view()?;
-    let stored_length = cluster.chain().confirmed_length();
-    write_history(&mut cluster, 40)?;
-    cluster.heal_network();
-    while read_view(&cluster, DEVICE).confirmed_length() <= stored_length {
-        cluster.run_for(Duration::from_millis(100))?;
-        assert!(find_receipt(&cluster, DEVICE, write).is_some());
+    for uses_steps in [false, true] {
+        let (mut cluster, write) = start_with_lagging_view(uses_steps)?;
+        let stored_length = cluster.chain().confirmed_length();
+        write_history(&mut cluster, 40)?;
+        cluster.heal_network();
+        while read_view(&cluster, DEVICE).confirmed_length() <= stored_length {
+            cluster.run_for(Duration::from_millis(100))?;
+            assert!(find_receipt(&cluster, DEVICE, write).is_some());
+        }
+        assert_eq!(count_fast_forwards(&cluster, DEVICE), 1);
+        let applied_count = cluster
+            .get_view(DEVICE)
+            .unwrap()
+            .get_status()
+            .entries_applied;
+        assert!(applied_count < stored_length / 2, "{applied_count}");
+        assert_eq!(
+            find_receipt(&cluster, DEVICE, write),
+            find_receipt(&cluster, 0, write)
+        );
+        cluster.set_view_delay(DEVICE, Duration::ZERO);
+        finish_scenario(&mut cluster)?;
     }
-    assert_eq!(count_fast_forwards(&cluster, DEVICE), 1);
-    let applied_count = cluster
-        .get_view(DEVICE)
-        .unwrap()
-        .get_status()
-        .entries_applied;
-    assert!(applied_count < stored_length / 2, "{applied_count}");
-    assert_eq!(
-        find_receipt(&cluster, DEVICE, write),
-        find_receipt(&cluster, 0, write)
-    );
-    cluster.set_view_delay(DEVICE, Duration::ZERO);
-    finish_scenario(&mut cluster)
+    Ok(())
 }
 
 #[test]
 fn a_snapshot_is_installed_offline_once_the_view_has_computed_the_requested_outcomes() -> TestResult
 {
-    let (mut cluster, write) = start_with_lagging_view()?;
-    let stored_length = cluster.chain().confirmed_length();
-    write_history(&mut cluster, 40)?;
-    cluster.heal_network();
-    while get_status(&cluster, DEVICE).snapshot_length <= stored_length {
-        cluster.run_for(Duration::from_millis(1))?;
+    for uses_steps in [false, true] {
+        let (mut cluster, write) = start_with_lagging_view(uses_steps)?;
+        let stored_length = cluster.chain().confirmed_length();
+        write_history(&mut cluster, 40)?;
+        cluster.heal_network();
+        while get_status(&cluster, DEVICE).snapshot_length <= stored_length {
+            cluster.run_for(Duration::from_millis(1))?;
+        }
+        cluster.isolate_nodes(&[DEVICE]);
+        run_seconds(&mut cluster, 200)?;
+        assert_eq!(count_fast_forwards(&cluster, DEVICE), 1);
+        assert!(find_receipt(&cluster, DEVICE, write).unwrap().is_confirmed);
     }
-    cluster.isolate_nodes(&[DEVICE]);
-    run_seconds(&mut cluster, 200)?;
-    assert_eq!(count_fast_forwards(&cluster, DEVICE), 1);
-    assert!(find_receipt(&cluster, DEVICE, write).unwrap().is_confirmed);
     Ok(())
 }

@@ -49,9 +49,9 @@ fn leave_device_behind(mut config: ClusterConfig) -> Result<Cluster, Violation> 
 }
 
 /// The same, until the device has built its own snapshot.
-fn leave_device_with_base() -> Result<Cluster, Violation> {
+fn leave_device_with_base(uses_steps: bool) -> Result<Cluster, Violation> {
     let mut config = create_config(1);
-    config.snapshots.uses_steps = false;
+    config.snapshots.uses_steps = uses_steps;
     let mut cluster = leave_device_behind(config)?;
     run_seconds(&mut cluster, 610)?;
     Ok(cluster)
@@ -69,32 +69,39 @@ fn measure_catch_up(cluster: &mut Cluster) -> Result<u64, Violation> {
 #[test]
 fn a_device_that_followed_the_hubs_gets_only_changed_rows_after_every_node_restarts() -> TestResult
 {
-    let mut cluster = leave_device_with_base()?;
-    for node in 0..=DEVICE {
-        cluster.stop_node(node, false);
-        cluster.start_node(node)?;
-        run_seconds(&mut cluster, 10)?;
+    for uses_steps in [false, true] {
+        let mut cluster = leave_device_with_base(uses_steps)?;
+        for node in 0..=DEVICE {
+            cluster.stop_node(node, false);
+            cluster.start_node(node)?;
+            run_seconds(&mut cluster, 10)?;
+        }
+        write_history(&mut cluster, 4)?;
+        let byte_count = measure_catch_up(&mut cluster)?;
+        assert!(byte_count < UNCHANGED_BYTES / 2, "{byte_count}");
+        finish_scenario(&mut cluster)?;
     }
-    write_history(&mut cluster, 4)?;
-    let byte_count = measure_catch_up(&mut cluster)?;
-    assert!(byte_count < UNCHANGED_BYTES / 2, "{byte_count}");
-    finish_scenario(&mut cluster)
+    Ok(())
 }
 
 #[test]
 fn every_hub_releases_a_base_once_its_device_has_caught_up() -> TestResult {
-    let mut cluster = leave_device_with_base()?;
-    let previous_bytes = [0, 1, 2].map(|hub| measure_snapshot_bytes(&cluster, hub));
-    measure_catch_up(&mut cluster)?;
-    for (hub, previous_bytes) in previous_bytes.into_iter().enumerate() {
-        assert!(measure_snapshot_bytes(&cluster, hub) + UNCHANGED_BYTES < previous_bytes);
+    for uses_steps in [false, true] {
+        let mut cluster = leave_device_with_base(uses_steps)?;
+        let previous_bytes = [0, 1, 2].map(|hub| measure_snapshot_bytes(&cluster, hub));
+        measure_catch_up(&mut cluster)?;
+        for (hub, previous_bytes) in previous_bytes.into_iter().enumerate() {
+            assert!(measure_snapshot_bytes(&cluster, hub) + UNCHANGED_BYTES < previous_bytes);
+        }
+        finish_scenario(&mut cluster)?;
     }
-    finish_scenario(&mut cluster)
+    Ok(())
 }
 
 #[test]
 fn a_device_whose_base_is_damaged_gets_whole_rows() -> TestResult {
-    let mut cluster = leave_device_with_base()?;
+    // A step does not read the base.
+    let mut cluster = leave_device_with_base(false)?;
     let file_system = cluster.get_storage(DEVICE).unwrap().file_system();
     let files = file_system.list_directory("snapshot").unwrap();
     let largest = files.iter().max_by_key(|file| file.length).unwrap();
@@ -106,11 +113,16 @@ fn a_device_whose_base_is_damaged_gets_whole_rows() -> TestResult {
 
 #[test]
 fn a_device_that_returns_before_it_has_built_its_base_builds_it_first() -> TestResult {
-    let mut cluster = leave_device_behind(create_config(1))?;
-    assert_eq!(measure_snapshot_bytes(&cluster, DEVICE), 0);
-    let byte_count = measure_catch_up(&mut cluster)?;
-    assert!(byte_count < UNCHANGED_BYTES / 2, "{byte_count}");
-    finish_scenario(&mut cluster)
+    for uses_steps in [false, true] {
+        let mut config = create_config(1);
+        config.snapshots.uses_steps = uses_steps;
+        let mut cluster = leave_device_behind(config)?;
+        assert_eq!(measure_snapshot_bytes(&cluster, DEVICE), 0);
+        let byte_count = measure_catch_up(&mut cluster)?;
+        assert!(byte_count < UNCHANGED_BYTES / 2, "{byte_count}");
+        finish_scenario(&mut cluster)?;
+    }
+    Ok(())
 }
 
 #[test]

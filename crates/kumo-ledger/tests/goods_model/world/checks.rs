@@ -266,20 +266,6 @@ impl World {
         }
     }
 
-    /// Whether `row` counts an unverified line, and a transit row has one.
-    fn has_open_parts(&self, row: &StockRow) -> bool {
-        let mut rows = iter_table(self.fleet.confirmed_view(), Table::Transit as u8);
-        row.has_unverified_lines()
-            && rows.any(|(_, value)| {
-                let transit = TransitRow::decode(value).unwrap();
-                !transit.lines.is_empty()
-                    && transit
-                        .parts
-                        .iter()
-                        .any(|parts| !parts.unverified_lines.is_empty())
-            })
-    }
-
     /// Counts every shelf as empty, and expects no closed state after two idle periods.
     fn check_collection(&mut self) -> Result<(), String> {
         self.fleet.now_ms += HOUR_MS;
@@ -303,8 +289,7 @@ impl World {
         for table in [Table::Stock, Table::Receipts, Table::Decision] {
             for (_, value) in iter_table(self.fleet.confirmed_view(), table as u8) {
                 if table != Table::Stock
-                    || StockRow::decode(value)
-                        .is_ok_and(|row| row.early_receipt_count == 0 && !self.has_open_parts(&row))
+                    || StockRow::decode(value).unwrap().early_receipt_count == 0
                 {
                     return Err(format!(
                         "a row of the table {table:?} remains after two idle periods"
