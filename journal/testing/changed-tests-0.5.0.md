@@ -79,3 +79,69 @@ The case has failed in CI with 1.84 applies, since hubs apply their tails again 
   found to lose coverage. It now runs seeds 0 to 2, of which 1 and 2 show the defect.
 
 `kumo check` did not change.
+
+## The changes since 1c4f9d43
+
+The reviewer is a model that wrote none of these changes. It read the diff of each test, checker, fuzz target and harness file that lost or changed lines.
+It ran the simulator's scenarios with `uses_steps` both ways, `a_coded_upload_continues_after_each_lost_link` in its former form, and the escrow and goods models without their new exceptions.
+It ran no fault test, console test or real-process test. `.ci` is unchanged. A row may stand for several tests with one change.
+
+### Weaker, and restored
+
+| Test | How | Repair |
+| --- | --- | --- |
+| `fast_forward.rs`: the two tests of a lagging view | They set `uses_steps = false`, although they pass with the default. | They run both ways. |
+| `snapshot_rows.rs`: the restart of every node, and the release of a base | The same | They run both ways. So does `…_builds_it_first`, which is unchanged but had come to run only with steps. |
+| The escrow model: unconfirmed grants | The excuse for a writer that was demoted or lost its entry also covered a holder's `escrow.grant`. | It covers only an owner's entries again. Seeds 0 to 3,199 and the pinned ones pass. A longer run may meet the [documented exceptions](../../docs/guarantees.md). |
+| The goods model: `check_collection` | It let a stock row with an unverified line remain. | The exception is gone. The default seeds and 4,000 with closures pass. The ledger keeps such a row on purpose, so a longer run may need the exception. |
+
+### Weaker, and not restored
+
+| Test | How | The stricter form |
+| --- | --- | --- |
+| `an_installation_leaves_space_for_local_writes` | It sets `uses_steps = false`, and no test covers the installation of a step. | It fails: a step is installed with 2 MiB free and a reserve of 3 MiB. This is a regression of the default path. |
+| `a_download_leaves_space_for_local_writes` | It sets `uses_steps = false`. Its counterpart for steps requires only that twelve writes succeed. | With the former limit and duration, the counterpart fails: 852,463 bytes stay free, where over 1,310,720 are required. |
+| The goods model: `write_false_receipt` | It no longer repeats a part that could fill its dispatch exactly. | The default seeds pass, but 1 of 4,000 others fails: 2000001365 has a balance of 10 without a flag, and 9 on the shelf. Under rules 7 this is a known issue. |
+| `thirty_empty_devices_download_once_between_them` | The lower bound fell from 0.9 snapshots to 1.84 MB, since the site sometimes gets a row stream. The upper bound of two snapshots is unchanged, so two whole row streams would pass. | Not run. Its author saw it fail. |
+| `unlimited_admission_is_found` | It has larger backlogs, and a new control. The other overload tests keep the backlogs with which `BoundedTail` no longer finds this defect. | Not run. Its author measured 4,050 entries against a limit of 4,231. |
+| `record_escrow_check.py`: `revoked_grants` | A revoked holder's `escrow.grant` now also excuses rejected issues of that lot, at any site. | Not run |
+| The coverage of rules 6 | The console's tests, the promise check and the escrow model's final checks moved to rules 7, and CI repeats none under rules 6. The goods model, a stage of the escrow model and the tests of mixed releases still use them. | Not run |
+| `parked_truck_delays_camp_write`, which is newer than 1c4f9d43 | After it failed, its setup began to wait until the truck's links have closed. A backlog behind a link that survives the absence is no longer tested. | It failed in CI, since a device hides only a returning device's backlog. |
+
+### Obsolete by design
+
+| Test | Change | Is the replacement as strict? |
+| --- | --- | --- |
+| P4: three tests in `scheduling.rs`, one in `scheduler.rs`, and the fast-forward in `recovery.rs` | The timers that showed a backlog are deleted. | For the new P4, yes. P4 itself promises less: with a quorum, no time limits how long a backlog stays hidden. The simulator's new checker bounds only outages, and trusts the view's `hidden_entry_count`. Only scripted tests check that nothing but a backlog is hidden. |
+| `delivery/tests.rs`, and `camps_that_return_together_…` | Steps replace intermediate snapshots. | Yes. The limits on bytes and time are unchanged, and the steps are bounded both ways. |
+| `a_device_whose_base_is_damaged_gets_whole_rows` | It sets `uses_steps = false`. | Yes. With steps it fails only because fewer bytes are sent. |
+| `merged_checkpoints_precede_the_request_of_a_snapshot_…` | It sets `uses_steps = false`. | It still covers snapshots. With steps, the device caught up in 0.8 s with 406 bytes of merged checkpoints, which no test asserts. |
+| Four tests in `site_escrow.rs` | Holders pass shares without the owner, and a hub keeps no part. | Yes. They assert exact shares. |
+| Console: a short acceptance, a second scan, and two equal parts | The rest stays in transit until it is closed. | For the loss, yes. A second equal part asks no question under rules 7, which is the known issue above. |
+
+### As strict
+
+| Test | Change |
+| --- | --- |
+| `mixed_releases_pass_shares`, `old_owner_waits_for_absent_laptop`, `random_site_owners --mixed` | They start under rules 6, the newest that 0.4.0 runs. The last accepts a 400 for its raise, and does not assert the resulting version. |
+| Six fault tests of damage, and the console's recall | Another LAN or owner gives the owner the part that they need. |
+| The waits for the newest rules, and the reference model's last raise | Version 7 replaces 6. |
+| Receipts of less than was sent, in the CLI's, console's and fault tests | `--close` gives the former default, and a box is gone. |
+| The promise check, `wrong_clock_repeats_share_entries` and the escrow demo | They recognize the typed escrow entries. |
+| `slow_link.rs`, `abandoned_chunks`, `fast_forward_disables_restore_detection` | They also recognize a step, with the same limits. |
+| `a_coded_upload_continues_after_each_lost_link` | It waits for the first batches to arrive. The former form fails. It still requires an incomplete upload at each reset. |
+| `a_download_ends_with_an_error_if_the_disk_refuses_writes`, and `connected_tablet_gets_the_shares_…` | Sixty keys keep the download large, and the hub's view is awaited. |
+| The view's tests of newer rules, of a large batch and of changed outcomes | The unsupported version is 4, and the last two have no backlog filter. |
+| The escrow model's variant with unseen stock | Its exceptions apply only to that new variant, which takes about 6% of the seeds. |
+| The simulator's links and bundles, `layers.rs`, `tls.rs`, the fixtures and the fuzz targets | They follow new interfaces. The test of `UplinkBatchSize` moved. |
+
+### Stricter
+
+| Test | Change |
+| --- | --- |
+| `bundle_only_device_never_ends_loss`, `is_repeated_decision`, `verify_history` and the default timeouts | The weaker forms of the first review are gone. |
+| `returning_camps_overload_hubs --pause` | It allows 1.05 applies per entry instead of 1.55. |
+| `cases.toml` and `overload.rs` | Three open cases and the expected failure of the votes must now pass. |
+| The escrow model | It adds wipes, a second raise and interrupted demands, and allows five rounds instead of six. |
+| The simulator's checkers and `kumo check` | They add decisions, urgent rows, hidden entries and stored steps. |
+| The receipt's JSON, the transport's channels and `kumo bench shares` | They cover the decision, the fifth channel, and a camp that has just lost its uplink. |
