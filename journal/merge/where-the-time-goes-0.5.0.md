@@ -58,3 +58,49 @@ The last camps were neither the largest nor confirmed last, and their downloads 
 A fresh write follows every entry that its node has seen, and its confirmation waits on the downlink behind rows.
 
 The two faults added 30 s. The uploads grew from 61 to 111 MB, because a camp that changes its hub sends its waiting batches again, and eight hubs then encoded for 150 camps.
+
+## With steps
+
+The same machines' sizes, links and work, with one verified run for each column. Run 4 adds [steps](steps.md), [bulletins](bulletins.md), [hidden backlogs](hidden-backlogs.md),
+[read-ahead](../views/read-ahead.md) and admission by the smallest backlog. Their separate gains at this size were not measured.
+
+| Measure | 4: 53bfcf26 | 5: 08644ae8 |
+| --- | --- | --- |
+| **Every node has merged; the stock is final** | 87.4; 87.4 | **76.7; 85.8** |
+| The links alone, for the bytes sent | 64.5 | 53.3 |
+| Upload: 50% / 90% / last | 5.5 / 16.0 / 42.7 | 3.2 / 8.2 / 16.2 |
+| Confirmation | 26.5 / 48.5 / 72.9 | 21.8 / 35.4 / 51.7 |
+| Hubs have merged | 73.0 / 73.0 / 73.4 | 51.7 / 51.7 / 60.3 |
+| Devices have merged | 77.5 / 79.0 / 87.4 | 58.0 / 65.0 / 76.7 |
+| Longest time without a checkpoint | 0.7 | 0.9 |
+| Applies per entry, worst hub | 1.00 | 1.00 |
+| A camp's download, MB: median / largest | 14.7 / 16.5 | 11.3 / 13.0 |
+| Largest RSS, MiB: hub / device | 581 / 188 | 795 / 179 |
+| Slowest status: hub / device | 0.33 / 16.5 | 0.35 / 14.6 |
+| A fresh write until decided, p50 / p99 | 1.9 / 52 | 2.0 / 38 |
+| The same, after its camp's backlog | 1.4 / 18 | 1.4 / 21 |
+| A hub up to the 90%, in % of a core: computing; sending | 218; 23 | 189; 22 |
+| … in % of the time: runnable; on disk; asleep | 96; 0.2; 4 | 96; 0.3; 4 |
+| A hub's CPU time: bulk; index; view and its loads; core; network; compute | 47; 44; 30; 22; 18; 12 | 33; 20; 28; 19; 14; 11 |
+| A device up to the 90%, in %: computing; runnable; asleep | 11; 40; 59 | 9; 29; 71 |
+| The greatest lag of a hub's view, millions of entries | 2.3 | 5.0 |
+
+**The halves now overlap.** The median device merges 5 to 6 s after the median hub, where it needed 32. The limit of the links still adds the download to the upload, so it is no longer a lower bound.
+
+**Run 4 was no faster,** because the hubs were slower. In the first 40 s, a hub's bulk pool took 17 to 34 CPU seconds and its view 16 to 21. Six hubs' views lagged, and each then admitted one batch
+every 0.75 s. Batches had become small, so the last 230,000 entries took 18 s. Run 5 has four changes for that, which were not separated:
+
+- A lagging hub admits 20,000 entries per second, whatever the size of the batches.
+- The bulk pool has a lower priority than the view.
+- Hubs other than the leader pause their index during a fast merge. **That work moves past the end of the merge:** at least 30 CPU seconds, computed from run 2, during which a hub's cards and reports are slow.
+- Early steps are up to 8 s apart.
+
+**What stands in the way now:**
+
+1. **One slow hub.** In run 5, 98% were confirmed after about 41 s. One hub's machine was much slower than the others: its view ran for 13 of the first 40 s, waited for a core for 23, and fell 5 million entries behind.
+   It merged at 60 s. Steps and decisions come from a hub's own view, so the late camps and the slow decisions are probably its camps; the recording does not say which hub a camp used.
+   Its camps should move to another hub, or it should forward another hub's steps.
+2. **The bulk pool** still takes 17 to 34 CPU seconds of the first 40, as much as the view. Every hub encodes the same rows, in several overlapping steps.
+3. **The download** of 11.3 MB takes 45 s of a camp's link. The rows once would take about 34 s, so a merge of 40 s also needs a smaller coding.
+
+No run with faults was made with steps.

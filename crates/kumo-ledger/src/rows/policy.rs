@@ -45,7 +45,7 @@ pub struct ProtectionRow {
     pub stamp: u64,
     /// The checkpoint count of that entry, or 0 if its checkpoint has a gap.
     pub checkpoint_count: u64,
-    /// Has the bit of each site at which that entry's writer saw stock of the item, and maybe [`Self::EVERY_SITE_BIT`]. It
+    /// Has the bit of each site at which that entry's writer saw stock of the item, and maybe `EVERY_SITE_BIT`. It
     /// is 0 after an end.
     pub site_mask: u64,
     /// The period of that entry's position. A member that is enrolled in a later one has the entry.
