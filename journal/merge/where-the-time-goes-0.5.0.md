@@ -87,7 +87,7 @@ The same machines' sizes, links and work, with one verified run for each column.
 
 **The halves now overlap.** The median device merges 5 to 6 s after the median hub, where it needed 32. The limit of the links still adds the download to the upload, so it is no longer a lower bound.
 
-**Run 4 was no faster,** because the hubs were slower. In the first 40 s, a hub's bulk pool took 17 to 34 CPU seconds and its view 16 to 21. Six hubs' views lagged, and each then admitted one batch
+**Run 4 was no faster,** because the hubs were slower. In the first 40 s, a hub's bulk pool took 17 to 34 CPU seconds and its view 16 to 21. Eight hubs' views lagged at times, and each then admitted one batch
 every 0.75 s. Batches had become small, so the last 230,000 entries took 18 s. Run 5 has four changes for that, which were not separated:
 
 - A lagging hub admits 20,000 entries per second, whatever the size of the batches.
