@@ -218,6 +218,39 @@ fn a_crash_at_any_call_of_a_step_keeps_the_own_receipt() -> TestResult {
 }
 
 #[test]
+fn a_device_that_restarts_offline_during_an_installation_keeps_its_view() -> TestResult {
+    let mut resumed_count = 0;
+    for call_count in 4..28 {
+        let mut config = create_slow_config(1);
+        config.snapshots.replay_limits.margin_bytes = 0;
+        let mut cluster = start_cluster_with(config)?;
+        write_rows(&mut cluster, 1, 1)?;
+        cluster.converge()?;
+        disconnect_devices(&mut cluster, &[DEVICE]);
+        write_rows(&mut cluster, 2, INTERVAL)?;
+        cluster.crash_after_calls(DEVICE, call_count, false);
+        cluster.heal_network();
+        run_seconds(&mut cluster, 10)?;
+        disconnect_devices(&mut cluster, &[DEVICE]);
+        restart_node(&mut cluster, DEVICE, false)?;
+        run_seconds(&mut cluster, 2)?;
+        let chain = cluster.get_storage(DEVICE).unwrap().chain().unwrap();
+        assert_eq!(
+            read_view(&cluster, DEVICE).confirmed_length(),
+            chain.confirmed_length(),
+            "call {call_count}"
+        );
+        // Only the chain has advanced since the restart, so the view had the step before it.
+        let counts =
+            ["snapshot_jumps", "steps_installed"].map(|name| get_counter(&cluster, DEVICE, name));
+        resumed_count += u64::from(counts == [1, 0]);
+        finish_scenario(&mut cluster)?;
+    }
+    assert!(resumed_count > 0);
+    Ok(())
+}
+
+#[test]
 fn a_device_that_restarts_offline_after_a_step_builds_its_snapshot() -> TestResult {
     for is_power_loss in [false, true] {
         let mut cluster = leave_devices_behind(create_slow_config(1), &[DEVICE])?;
