@@ -78,6 +78,7 @@ on an idle machine. The probable cause is that a truck which has caught up early
 - A relay forwarded a step to a device whose last checkpoints had no certificate yet. The step waited 10 s for its start, and a snapshot replaced it.
 - After a crash between the view's and the chain's part of an installation, the restarted view saw a store ahead of its chain and discarded it.
 - A device built its snapshot 10 to 20 s after a step, from a manifest and a capture in memory. After a restart offline it never built one.
+- A step left the disk reserve free while it arrived, but its installation in the view store did not check that.
 
 The simulator's scenarios found the early recommendation and the discarded view.
 
@@ -86,6 +87,5 @@ The simulator's scenarios found the early recommendation and the discarded view.
 - Coding the keys of existing rows by their rank in the view would save an estimated 0.55 MB of 8.85.
 - A camp that goes offline between two certified snapshots has none that matches its history. Keeping the earlier snapshot, the steps and the checkpoints between them would close that.
 - A new device still downloads whole chunks, and a restart discards a partial one.
-- A step leaves the disk reserve free while it arrives, but its installation in the view store does not check that.
 - A step stays within one epoch, so a change of hubs costs every absent device a snapshot.
 - An overloaded view gets steps only while at least one snapshot interval is unsent or announced. It replays the checkpoints that it stores when a merge ends.

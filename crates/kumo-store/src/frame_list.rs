@@ -108,13 +108,20 @@ impl FrameList {
     pub fn append_frame(&self, payload: &[u8], reserved_bytes: u64) -> Result<(), StoreError> {
         let mut frames = FrameBuffer::new(self.count_bytes());
         frames.push_frame(LIST_FRAME, &[payload])?;
-        let free_bytes = (self.file_system.get_free_bytes()).context("measure", self.path())?;
-        if free_bytes < payload.len() as u64 + reserved_bytes.min(frames.get_end()) {
-            return Err(std::io::Error::from(std::io::ErrorKind::StorageFull))
-                .context("write", self.path());
-        }
+        let required_bytes = payload.len() as u64 + reserved_bytes.min(frames.get_end());
+        self.check_free_bytes(self.path(), required_bytes)?;
         let end = self.file.append(&frames)?;
         self.lock_offsets().push(end);
+        Ok(())
+    }
+
+    /// Fails as if a write to `path` had filled the disk, unless `required_bytes` are free.
+    pub fn check_free_bytes(&self, path: &str, required_bytes: u64) -> Result<(), StoreError> {
+        let free_bytes = (self.file_system.get_free_bytes()).context("measure", path)?;
+        if free_bytes < required_bytes {
+            return Err(std::io::Error::from(std::io::ErrorKind::StorageFull))
+                .context("write", path);
+        }
         Ok(())
     }
 

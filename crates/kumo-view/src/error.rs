@@ -39,15 +39,22 @@ pub enum ViewError {
 }
 
 impl ViewError {
-    /// Describes the error for an operator, and names a full disk as such.
-    pub fn describe_cause(&self) -> String {
+    /// Returns whether the cause is a lack of disk space.
+    pub fn is_disk_full(&self) -> bool {
         use std::io::ErrorKind::{QuotaExceeded, StorageFull};
         match self {
-            Self::Store(ViewStoreError::Io(error))
-                if matches!(error.kind(), StorageFull | QuotaExceeded) =>
-            {
-                format!("the disk is full ({self})")
+            Self::Store(ViewStoreError::Io(error)) => {
+                matches!(error.kind(), StorageFull | QuotaExceeded)
             }
+            Self::Storage(error) => error.is_disk_full(),
+            _ => false,
+        }
+    }
+
+    /// Describes the error for an operator, and names a full disk as such.
+    pub fn describe_cause(&self) -> String {
+        match self {
+            Self::Store(_) if self.is_disk_full() => format!("the disk is full ({self})"),
             _ => self.to_string(),
         }
     }

@@ -35,7 +35,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// How long a step waits until the peers of the site have been sent the checkpoints before it, which this node then lacks.
 const MAX_SITE_DELAY: Duration = Duration::from_secs(3);
 /// The directory of the installed rows, for error messages.
-const VIEW_PATH: &str = "view";
+pub(super) const VIEW_PATH: &str = "view";
 
 /// The view's worker sets it, and then notifies its listener.
 type SharedResult<T = ()> = Arc<OnceLock<Result<T, ViewError>>>;
@@ -109,7 +109,7 @@ impl Installation {
         let status = self.view.get_status();
         if let Some(Failure { cause, .. }) = &self.failure {
             Some(format!(
-                "{cause}; the view does not advance until a snapshot is installed, which is retried"
+                "{cause}; the view does not advance until a snapshot or a step is installed, which is retried"
             ))
         } else if let Some(cause) = status.last_error {
             Some(format!("the view cannot advance, and is retried: {cause}"))
@@ -201,7 +201,7 @@ impl Installation {
                 && !delay_installation(context, chain)
             {
                 match context.storage.prepare_chain_state(chain) {
-                    Ok(()) => self.start_step(&context.storage, candidates, step),
+                    Ok(()) => self.start_step(&context.storage, catalog, candidates, step),
                     Err(error) => postpone_fast_forward(
                         &mut context.storage,
                         catalog,
@@ -278,13 +278,20 @@ impl Installation {
         is_due
     }
 
-    fn start_step(&mut self, storage: &ChainStorage, candidates: &Candidates, step: &PendingStep) {
+    fn start_step(
+        &mut self,
+        storage: &ChainStorage,
+        catalog: &Catalog,
+        candidates: &Candidates,
+        step: &PendingStep,
+    ) {
         let result = Arc::new(OnceLock::new());
         self.running_step = Some((step.id().end_count, result.clone()));
         self.view.install_step(StepImport {
             start_counts: step.id().start_counts(),
             point: step.point,
-            read_changes: step.create_change_source(storage.chain().clone()),
+            read_changes: step
+                .create_change_source(storage.chain().clone(), catalog.store().reserved_bytes()),
             handle_result: Box::new(move |outcome| drop(result.set(outcome))),
         });
         candidates.capture_view(&self.view, step.id().end_count);
@@ -298,10 +305,15 @@ impl Installation {
         match result.get() {
             None => return false,
             Some(Ok(true)) => {
-                self.installed_count = end_count;
+                (self.installed_count, self.failure) = (end_count, None);
                 receiver.record_installation();
             }
             Some(Ok(false)) => self.step_times = Some((Duration::ZERO, env.now() + POLL_INTERVAL)),
+            // The step is kept: checkpoints or a snapshot would need more space, and another download.
+            Some(Err(error)) if error.is_disk_full() => {
+                tracing::warn!("cannot install a step, which will be retried: {error}");
+                self.step_times = Some((Duration::ZERO, self.record_failure(env, error)));
+            }
             Some(Err(error)) => {
                 receiver.set_protected_count(None);
                 receiver.record_failure(env, error);
@@ -435,6 +447,18 @@ impl Installation {
         });
     }
 
+    /// Returns the time of the next attempt.
+    fn record_failure(&mut self, env: &Environment, error: &ViewError) -> Duration {
+        let retry_count = self.failure.as_ref().map_or(0, |last| last.retry_count + 1);
+        let retry_at = env.now() + RETRY_DELAY.compute_delay(retry_count);
+        self.failure = Some(Failure {
+            cause: error.describe_cause(),
+            retry_count,
+            retry_at,
+        });
+        retry_at
+    }
+
     /// Takes the result of the running installation. Returns whether another one may start.
     fn finish_installation(
         &mut self,
@@ -450,12 +474,7 @@ impl Installation {
         };
         self.running = None;
         if let Err(error) = result {
-            let retry_count = self.failure.as_ref().map_or(0, |last| last.retry_count + 1);
-            self.failure = Some(Failure {
-                cause: error.describe_cause(),
-                retry_count,
-                retry_at: env.now() + RETRY_DELAY.compute_delay(retry_count),
-            });
+            self.record_failure(env, error);
             catalog.postpone_snapshots(env, error);
             return false;
         }

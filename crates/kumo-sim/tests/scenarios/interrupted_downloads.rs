@@ -176,6 +176,45 @@ fn an_installation_leaves_space_for_local_writes() -> TestResult {
 }
 
 #[test]
+fn the_installation_of_a_step_leaves_space_for_local_writes() -> TestResult {
+    let mut config = create_config(1);
+    config.snapshots.reserved_bytes = 3 << 20;
+    let mut cluster = start_with_lagging_device(config)?;
+    cluster.heal_network();
+    cluster.set_lane_rate(Some(2_000_000));
+    cluster.set_view_delay(DEVICE, Duration::from_millis(50));
+    let is_received = |cluster: &Cluster| {
+        (get_status(cluster, DEVICE).snapshot_download)
+            .is_some_and(|progress| progress.stored_chunk_count == progress.chunk_count)
+    };
+    cluster.run_until(TIMEOUT, |cluster| {
+        get_status(cluster, DEVICE).snapshot_download.is_some()
+    })?;
+    while !is_received(&cluster) {
+        assert_eq!(count_fast_forwards(&cluster, DEVICE), 0);
+        cluster.run_for(Duration::from_micros(200))?;
+    }
+    // The simulated view store takes no disk space.
+    cluster.set_free_bytes(DEVICE, Some(2 << 20));
+    cluster.set_view_delay(DEVICE, Duration::ZERO);
+    run_seconds(&mut cluster, 30)?;
+    assert_eq!(count_fast_forwards(&cluster, DEVICE), 0);
+    assert!(is_received(&cluster));
+    let problems = get_status(&cluster, DEVICE).problems;
+    assert!(
+        (problems.iter()).any(|problem| problem.contains("the view does not advance")),
+        "{problems:?}"
+    );
+    save_operations(&mut cluster, DEVICE, &[PUT])?;
+    // The stored step needs no second download.
+    disconnect_device(&mut cluster);
+    cluster.set_free_bytes(DEVICE, None);
+    run_seconds(&mut cluster, 20)?;
+    assert_eq!(count_fast_forwards(&cluster, DEVICE), 1);
+    finish_scenario(&mut cluster)
+}
+
+#[test]
 fn a_burst_of_writes_during_a_download_arrives_as_a_second_snapshot() -> TestResult {
     let (mut config, delay) = (create_config(1), Duration::from_millis(100));
     (config.network.min_delay, config.network.max_delay) = (delay, delay + delay / 100);

@@ -67,6 +67,11 @@ impl SnapshotStore {
         self.reserved_bytes = byte_count;
     }
 
+    /// The value of [`Self::set_reserved_bytes`].
+    pub fn reserved_bytes(&self) -> u64 {
+        self.reserved_bytes
+    }
+
     /// The last committed snapshot, if there is one.
     pub fn read_committed(&self) -> Result<Option<CertifiedSnapshot>, StoreError> {
         self.read_record(MANIFEST_PATH)

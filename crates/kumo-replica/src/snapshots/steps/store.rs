@@ -18,7 +18,7 @@ use kumo_sync::steps::{
 use kumo_view::{ChangeSource, ConfirmedCapture, ConfirmedPoint, ViewError, ViewHandle};
 
 use super::StepJobOutput;
-use crate::context::environment::Environment;
+use crate::{context::environment::Environment, snapshots::installation::VIEW_PATH};
 
 const DIRECTORY: &str = "steps";
 /// One job decodes this many frames, which takes about 30 ms on a server.
@@ -103,16 +103,19 @@ impl PendingStep {
     }
 
     /// Returns the changes of the complete step, which a confirmer of `chain` must have signed. They end by syncing its
-    /// file: after a crash, the chain follows the view by it.
-    pub fn create_change_source(&self, chain: ChainState) -> ChangeSource {
+    /// file: after a crash, the chain follows the view by it. They fail as if the disk were full once fewer bytes are free
+    /// than that file has, up to `reserved_bytes`.
+    pub fn create_change_source(&self, chain: ChainState, reserved_bytes: u64) -> ChangeSource {
         let (frames, header) = (self.plain_frames.clone(), self.header.clone());
+        let required_bytes = reserved_bytes.min(frames.count_bytes());
         Box::new(move |sink| {
             read_plain_pieces(&frames, &header, &chain, |changes| {
                 let (keys, values): (Vec<_>, Vec<_>) = changes
                     .iter()
                     .map(|change| (change.key, change.value))
                     .unzip();
-                sink(&keys, &values)
+                sink(&keys, &values)?;
+                Ok::<_, ViewError>(frames.check_free_bytes(VIEW_PATH, required_bytes)?)
             })?;
             Ok(frames.sync()?)
         })
