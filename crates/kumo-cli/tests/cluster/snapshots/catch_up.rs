@@ -62,6 +62,8 @@ fn a_device_replays_or_fetches_the_changed_chunks_whichever_has_fewer_bytes() {
 #[test]
 fn a_killed_download_resumes_and_every_restart_shows_the_old_view_or_the_new_one() {
     let (test, snapshot_bytes) = leave_device_behind();
+    // A whole download has at least the entropy of the values. `snapshot_bytes` may include the previous snapshot.
+    let download_bytes = snapshot_bytes.min(WIDE_KEY_COUNT * WIDE_VALUE_DIGITS as u64 / 2);
     let (new_digest, emulator) = (test.get_confirmed_digest(HUB), test.cluster.get_emulator());
     let restart_offline = || {
         test.cluster.stop_nodes([DEVICE]);
@@ -74,6 +76,9 @@ fn a_killed_download_resumes_and_every_restart_shows_the_old_view_or_the_new_one
     emulator.set_shaping(true);
     let old_digest = restart_offline();
     assert!(old_digest.length < new_digest.length);
+    wait_until("a quarter of the download has arrived", || {
+        test.get_count(DEVICE, "/bytes_received") > download_bytes / 4
+    });
     let stored_count = wait_for_partial_download(&test, 2);
     assert_eq!(restart_offline(), old_digest);
     assert!(wait_for_partial_download(&test, 0) >= stored_count);
@@ -89,7 +94,7 @@ fn a_killed_download_resumes_and_every_restart_shows_the_old_view_or_the_new_one
         });
         if step == "stored a snapshot" {
             let received_bytes = test.get_count(DEVICE, "/bytes_received");
-            assert!(received_bytes < snapshot_bytes / 10 * 9, "{received_bytes}");
+            assert!(received_bytes < download_bytes / 10 * 9, "{received_bytes}");
         }
         let digest = restart_offline();
         assert!([&old_digest, &new_digest].contains(&&digest), "{digest:?}");
