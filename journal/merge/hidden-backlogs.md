@@ -29,6 +29,8 @@ A plain flag would not do, since the next backlog reaches the view before the fl
 
 **Wrong guess:** that any large batch may be hidden. A tablet saved 20 photographs on a thin link and then a recall, and its neighbor issued that lot. A device now hides only
 entries that are older than their link or than 15 s. Since that trusts two clocks, it also searches hidden entries for urgent operations, and shows everything if it finds one.
+It also does so while a write waits for shares, since a returning holder's grants follow its backlog. Treating offers as urgent failed in most runs, because
+the holder could have granted its share before the demand. Treating every grant as urgent would show most trucks' backlogs.
 
 ## What counts as an outage
 

@@ -199,7 +199,9 @@ impl Replica {
                 if let Some(lengths) = self.replicator.exchange_mut().take_uploaded_lengths() {
                     self.view.set_uploaded_lengths(lengths);
                 }
-                self.view.set_backlog_filter(filter)
+                // The answers that a write waits for may follow a hidden backlog.
+                let is_sharing = context.peers.is_site_sharing(context.env.now());
+                self.view.set_backlog_filter(filter.filter(|_| !is_sharing))
             }
             Step::CompareChains => self.divergence.advance(context, &self.view),
             Step::SendMemberUpdates => self

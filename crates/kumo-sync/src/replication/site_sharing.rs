@@ -27,6 +27,11 @@ impl TopicMessage for SharingRequest {
 }
 
 impl Peers {
+    /// Whether a write on this device, or on a linked one, waits for answers at `now`.
+    pub fn is_site_sharing(&self, now: Duration) -> bool {
+        self.iter().any(|(_, peer)| now < peer.sharing_until)
+    }
+
     /// Starts the sharing with every linked device, and forwards `request` to those. `source` is the link that it came on.
     /// A confirmer must not call this.
     pub fn share_site_entries(
