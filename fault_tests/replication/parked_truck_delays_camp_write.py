@@ -5,6 +5,7 @@ neighbor must be confirmed before that backlog is. With `--control`, the truck h
 """
 
 import os
+import time
 
 from fault_tests.harness.cluster import Cluster
 from fault_tests.harness.options import IS_CONTROL
@@ -12,6 +13,8 @@ from fault_tests.harness.scenario import check_condition, run_scenario
 from fault_tests.harness.waiting import wait_until
 
 REQUEST_COUNT, REQUEST_LINES = 50, 100
+# The arrival may change the relay. During that gap, only entries that are over 15 s old count as a returning backlog.
+MIN_BACKLOG_AGE_SECONDS = 17
 
 
 def is_relay(cluster, device):
@@ -33,11 +36,13 @@ def check_camp_writes(root):
         # The first uplink was opened before its shaping, and has the send window of a LAN.
         cluster.isolate_nodes(truck, cluster.hub)
         entry_ids = [write_values(truck, 1 if IS_CONTROL else REQUEST_LINES) for _ in range(REQUEST_COUNT)]
+        written_at = time.monotonic()
         for node in (truck, cluster.hub):
             wait_until(lambda node=node: not node.get_status()["peers"], f"the end of the links of {node}", 120)
         wait_until(lambda: all(count_peers(device) == 1 for device in camp), "the camp's own link alone", 120)
         cluster.isolate_nodes(truck)
         wait_until(lambda: all(device.get_status()["quorum"] for device in camp), "the camp's quorum", 120)
+        wait_until(lambda: time.monotonic() > written_at + MIN_BACKLOG_AGE_SECONDS, "the backlog's age", 60)
         cluster.isolate_nodes()
         wait_until(lambda: cluster.hub.is_confirmed(entry_ids[0]), "the start of the upload", 120)
         writes = {device.name: device.put_value("claim", device.name)["id"] for device in camp}
