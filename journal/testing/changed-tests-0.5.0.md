@@ -94,19 +94,19 @@ It ran no fault test, console test or real-process test. `.ci` is unchanged. A r
 | `snapshot_rows.rs`: the restart of every node, and the release of a base | The same | They run both ways. So does `…_builds_it_first`, which is unchanged but had come to run only with steps. |
 | The escrow model: unconfirmed grants | The excuse for a writer that was demoted or lost its entry also covered a holder's `escrow.grant`. | It covers only an owner's entries again. Seeds 0 to 3,199 and the pinned ones pass. A longer run may meet the [documented exceptions](../../docs/guarantees.md). |
 | The goods model: `check_collection` | It let a stock row with an unverified line remain. | The exception is gone. The default seeds and 4,000 with closures pass. The ledger keeps such a row on purpose, so a longer run may need the exception. |
+| `an_installation_leaves_space_for_local_writes` | It set `uses_steps = false`. With the default it failed, since a step was installed with 2 MiB free and a reserve of 3 MiB. | 2fb35d43 fixes that regression, and adds `the_installation_of_a_step_leaves_space_for_local_writes`. The reviewer read that test, and did not run it. |
 
 ### Weaker, and not restored
 
 | Test | How | The stricter form |
 | --- | --- | --- |
-| `an_installation_leaves_space_for_local_writes` | It sets `uses_steps = false`, and no test covers the installation of a step. | It fails: a step is installed with 2 MiB free and a reserve of 3 MiB. This regression of the default path is a known issue. |
-| `a_download_leaves_space_for_local_writes` | It sets `uses_steps = false`. Its counterpart for steps requires only that twelve writes succeed. | With the former limit and duration, the counterpart fails: 852,463 bytes stay free, where over 1,310,720 are required. |
+| `a_download_leaves_space_for_local_writes` | It sets `uses_steps = false`. Its counterpart for steps requires only that twelve writes succeed. | With the former limit and duration, the counterpart failed before 2fb35d43: 852,463 bytes stayed free, where over 1,310,720 are required. A step reserves only its own size. |
 | The goods model: `write_false_receipt` | It no longer repeats a part that could fill its dispatch exactly. | The default seeds pass, but 1 of 4,000 others fails: 2000001365 has a balance of 10 without a flag, and 9 on the shelf. Under rules 7 this is a known issue. |
 | `thirty_empty_devices_download_once_between_them` | The lower bound fell from 0.9 snapshots to 1.84 MB, since the site sometimes gets a row stream. The upper bound of two snapshots is unchanged, so two whole row streams would pass. | Not run. Its author saw it fail. |
 | `unlimited_admission_is_found` | It has larger backlogs, and a new control. The other overload tests keep the backlogs with which `BoundedTail` no longer finds this defect. | Not run. Its author measured 4,050 entries against a limit of 4,231. |
 | `record_escrow_check.py`: `revoked_grants` | A revoked holder's `escrow.grant` now also excuses rejected issues of that lot, at any site. | Not run |
 | The coverage of rules 6 | The console's tests, the promise check and the escrow model's final checks moved to rules 7, and CI repeats none under rules 6. The goods model, a stage of the escrow model and the tests of mixed releases still use them. | Not run |
-| `parked_truck_delays_camp_write`, which is newer than 1c4f9d43 | Its setup now waits until the truck's links have closed. A backlog behind a link that survives the absence is no longer tested. | It failed in CI, since a device hides only a returning device's backlog. |
+| `parked_truck_delays_camp_write`, which is newer than 1c4f9d43 | Its setup now waits until the truck's links have closed and its backlog is 17 s old. A younger backlog is no longer tested, and P4 was narrowed to match. | It failed in CI, since a device hides only a returning device's backlog. |
 
 ### Obsolete by design
 
@@ -141,7 +141,8 @@ It ran no fault test, console test or real-process test. `.ci` is unchanged. A r
 | --- | --- |
 | `bundle_only_device_never_ends_loss`, `is_repeated_decision`, `verify_history` and the default timeouts | The weaker forms of the first review are gone. |
 | `returning_camps_overload_hubs --pause` | It allows 1.05 applies per entry instead of 1.55. |
-| `cases.toml` and `overload.rs` | Three open cases and the expected failure of the votes must now pass. |
+| `cases.toml` and `overload.rs` | Four open cases and the expected failure of the votes must now pass. |
 | The escrow model | It adds wipes, a second raise and interrupted demands, and allows five rounds instead of six. |
 | The simulator's checkers and `kumo check` | They add decisions, urgent rows, hidden entries and stored steps. |
 | The receipt's JSON, the transport's channels and `kumo bench shares` | They cover the decision, the fifth channel, and a camp that has just lost its uplink. |
+| `a_killed_download_resumes_…` | It kills after a quarter of the bytes, and allows 2.07 MB after the restart. The former limit could exceed a whole download. |
