@@ -94,7 +94,7 @@ It ran no fault test, console test or real-process test. `.ci` is unchanged. A r
 | `snapshot_rows.rs`: the restart of every node, and the release of a base | The same | They run both ways. So does `…_builds_it_first`, which is unchanged but had come to run only with steps. |
 | The escrow model: unconfirmed grants | The excuse for a writer that was demoted or lost its entry also covered a holder's `escrow.grant`. | It covers only an owner's entries again. Seeds 0 to 3,199 and the pinned ones pass. A longer run may meet the [documented exceptions](../../docs/guarantees.md). |
 | The goods model: `check_collection` | It let a stock row with an unverified line remain. | The exception is gone. The default seeds and 4,000 with closures pass. The ledger keeps such a row on purpose, so a longer run may need the exception. |
-| `an_installation_leaves_space_for_local_writes` | It set `uses_steps = false`. With the default it failed, since a step was installed with 2 MiB free and a reserve of 3 MiB. | 2fb35d43 fixes that regression, and adds `the_installation_of_a_step_leaves_space_for_local_writes`. The reviewer read that test, and did not run it. |
+| `an_installation_leaves_space_for_local_writes` | It set `uses_steps = false`. With the default it failed, since a step was installed with 2 MiB free and a reserve of 3 MiB. | 2fb35d43 fixes that regression, and adds `the_installation_of_a_step_leaves_space_for_local_writes`. Both pass. |
 
 ### Weaker, and not restored
 
