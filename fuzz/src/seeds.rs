@@ -609,6 +609,7 @@ fn list_budget_messages() -> [BudgetMessage; 4] {
     let allowance = Some(Allowance {
         bytes_per_day: 5_000_000,
         granted_count: 1,
+        expired_count: 0,
         balance_bytes: Some(u64::MAX),
         is_full: false,
     });

@@ -70,8 +70,7 @@ Own writes are gathered too: one upload and its decision take an estimated 1 kB,
 **The one compressed day with the final pricing failed** (`--confirmers 3 --links field --data field --uplink-budget-mb-per-day 5 --speedup 216 --seconds 330`).
 The site got no update in 20 hours, and spent 0.7 MB a day. A recall took 8.5 s, a decided write 1.0 s, and `wait=confirmed` 143 s, after which all digests were equal.
 The processors were starved and the writers' uplinks saturated, but the status suggests a bug: the site had 28 checkpoints and was "downloading", while its hub priced steps from count 30.
-A relay reports no balance until it has reached the granted count, and nothing times that out. Why it did not reach the count is unknown. A grant that ends at a checkpoint
-without a stored certificate would explain it.
+[Grants that never finished](#grants-that-never-finished) has the causes. That run has not been repeated since their fix.
 
 The hubs' steps from one base had 427 kB for 66,000 entries,
 871 kB for 329,000 and 1,029 kB for 599,000. At 28 writes a second, the budget covers a step after about 5 hours. That age is computed, not measured.
@@ -88,6 +87,19 @@ The goal of 2 hours is missed, and no schedule can meet it. The codec alone need
 | Others | 84 |
 
 A camp needs few of those rows, but every replica is whole. Reaching 2 hours needs replication by site, or about 10 MB a day.
+
+## Grants that never finished
+
+A relay reported no balance until it had reached the granted count, and nothing timed that out. In the failed run, the relay changed its hub
+4 s before the new hub encoded a step to count 30. The logs do not record grants, so they fit the first cause below but do not prove it.
+
+| Cause | Fix |
+| --- | --- |
+| The hub has no certificate for the grant's last checkpoint. It stores only the last one of each message with which it catches up, and the grant may be another hub's. The relay commits nothing, and the hub counts all as sent. The simulator reproduces this. | The hub extends the grant to its next certificate. |
+| An older grant of a second hub lowers the relay's count, and the first hub then ignores every allowance as outdated. Found by reading. | A grant only raises the count. |
+| Any other, such as a granted step that the hub has deleted | The relay lets the grant expire after 10 minutes without a new checkpoint, and the hub prices the update again. The timeout doubles, because a step on a slow link shows no progress until its end. |
+
+The timeout alone would not fix the first cause promptly, and rounding every grant up to a certificate would move it off the count of its snapshot, which the uploader compares for equality.
 
 ## Partial messages
 

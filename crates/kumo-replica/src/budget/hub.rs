@@ -14,6 +14,7 @@ use kumo_sync::{
 
 use super::{BudgetInbox, is_member, list_member_links, send_message};
 use crate::context::{Context, storage::ChainStorage};
+use crate::replication::checkpoint_supply::has_certificate;
 
 /// The shortest time between two messages of reports to the other hubs.
 const FORWARDING_INTERVAL: Duration = Duration::from_secs(2);
@@ -106,8 +107,14 @@ impl HubBudgets {
                 && context.env.is_due(*estimate_at)
             {
                 let site_count = sent_count.max(peer.checkpoint_count()).min(hub_count);
+                let is_committable = |count: &u64| {
+                    *count <= peer.checkpoint_count()
+                        || has_certificate(&context.storage, count - 1)
+                };
+                let certified_count = (site_count..=hub_count).find(is_committable);
                 let costs = ViewCosts {
                     site_count,
+                    certified_count: certified_count.unwrap_or(site_count),
                     hub_count,
                     entry_bytes: estimate_entries(&context.storage, site_count),
                     step: estimate_step(link, site_count),

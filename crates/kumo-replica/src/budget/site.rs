@@ -195,8 +195,12 @@ impl SiteBudget {
         };
         let (hub_links, device_links): (Vec<_>, Vec<_>) =
             links.iter().map(|(link, _)| *link).partition(is_hub);
-        let allowance =
-            (self.allowances).update_allowance(&self.account, context.storage.checkpoint_count());
+        let checkpoint_count = context.storage.checkpoint_count();
+        let expires_at = (self.allowances).expire_grant(context.env.now(), checkpoint_count);
+        if !hub_links.is_empty() {
+            context.env.wake_at(expires_at);
+        }
+        let allowance = (self.allowances).update_allowance(&self.account, checkpoint_count);
         let allowance =
             (allowance.zip(self.get_rate())).map(|(allowance, bytes_per_day)| Allowance {
                 bytes_per_day,
@@ -338,6 +342,7 @@ impl SiteBudget {
                 true => allowance,
                 false => allowance.map(|allowance| Allowance {
                     granted_count: 0,
+                    expired_count: 0,
                     balance_bytes: None,
                     is_full: false,
                     ..allowance

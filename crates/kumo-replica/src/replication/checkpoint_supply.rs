@@ -602,7 +602,7 @@ fn count_entries(storage: &ChainStorage, indexes: Range<u64>) -> u64 {
     (read_length(indexes.end).zip(read_length(indexes.start))).map_or(0, |(end, start)| end - start)
 }
 
-fn has_certificate(storage: &ChainStorage, index: u64) -> bool {
+pub(crate) fn has_certificate(storage: &ChainStorage, index: u64) -> bool {
     (storage.history().read_header(index)).is_ok_and(|(_, certificate)| certificate.is_some())
 }
 

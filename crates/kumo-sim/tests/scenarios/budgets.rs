@@ -305,3 +305,37 @@ fn wiped_device_and_change_of_membership_do_not_wait_for_the_budget() -> TestRes
     cluster.set_demand(device, Demand::View)?;
     finish_scenario(&mut cluster)
 }
+
+#[test]
+fn grant_completes_at_a_hub_without_the_certificate_of_its_last_checkpoint() -> TestResult {
+    let (mut cluster, relay, device) = start_camp(Some(100 * BUDGET))?;
+    let peers = get_status(&cluster, relay).peers;
+    let is_linked = |hub: &NodeId| {
+        (peers.iter()).any(|peer| peer.key == cluster.get_keypair(*hub).public_key())
+    };
+    let second_hub = (1..3).find(|hub| !is_linked(hub)).unwrap();
+    cluster.stop_node(second_hub, false);
+    run_seconds(&mut cluster, 20)?;
+    cluster.stall_downloads(&[relay]);
+    for _ in 0..3 {
+        confirm_puts(&mut cluster, 1, 1)?;
+        run_seconds(&mut cluster, 3)?;
+    }
+    // It catches up with one message, which has only the certificate of the newest checkpoint.
+    cluster.start_node(second_hub)?;
+    run_seconds(&mut cluster, 10)?;
+    assert!(!is_current(&cluster, relay));
+    for hub in (0..3).filter(|hub| *hub != second_hub) {
+        for node in DEVICES {
+            cluster.block_direction(hub, node);
+            cluster.block_direction(node, hub);
+        }
+    }
+    cluster.reset_links(relay);
+    cluster.resume_downloads();
+    cluster.run_until(Duration::from_secs(120), |cluster| {
+        is_current(cluster, device)
+    })?;
+    cluster.set_demand(device, Demand::View)?;
+    finish_scenario(&mut cluster)
+}

@@ -4,10 +4,15 @@ use std::time::Duration;
 
 use super::{Allowance, Grant, PastTime, SiteAccount};
 
+/// A grant expires if the chain does not grow for this long. Each further expiry without progress doubles that, up to
+/// [`MAX_TIMEOUT_DOUBLING_COUNT`] times, so that a slow link completes a large step.
+const GRANT_TIMEOUT: Duration = Duration::from_secs(600);
+const MAX_TIMEOUT_DOUBLING_COUNT: u32 = 4;
+
 /// What one relay has asked for, and has been granted.
 #[derive(Debug, Default)]
 pub struct AllowanceSender {
-    /// The greatest checkpoint count that a hub has granted.
+    /// See [`Allowance::granted_count`].
     pub granted_count: u64,
     /// When the view last had all that its hub had, unless it has that now.
     pub outdated_since: Option<PastTime>,
@@ -16,6 +21,12 @@ pub struct AllowanceSender {
     required_bytes: Option<u64>,
     /// The last allowance, unless a grant has used it.
     allowance: Option<Allowance>,
+    expired_count: u64,
+    /// When the unfinished grant expires.
+    expires_at: Option<Duration>,
+    /// The checkpoint count at the last call of [`Self::expire_grant`], and the expiries since it has changed.
+    checkpoint_count: u64,
+    expiry_count: u32,
 }
 
 impl AllowanceSender {
@@ -31,14 +42,38 @@ impl AllowanceSender {
         // A hub that has restarted knows only a lower bound.
         self.outdated_since = present.map(|time| time.min(self.outdated_since.unwrap_or(time)));
         self.granted_since = (granted != present).then_some(granted);
-        (self.allowance).take_if(|_| grant.checkpoint_count != self.granted_count);
-        (self.granted_count, self.required_bytes) = (grant.checkpoint_count, grant.required_bytes);
+        self.required_bytes = grant.required_bytes;
+        // A hub ignores allowances below its own grant, so another hub's older grant must not lower the count.
+        if grant.checkpoint_count > self.granted_count {
+            (self.granted_count, self.allowance) = (grant.checkpoint_count, None);
+        }
+    }
+
+    /// Abandons a grant towards which a chain of `checkpoint_count` checkpoints makes no progress, for example because
+    /// the hub has deleted the granted step. The next allowance then has a balance. Returns when to call again.
+    pub fn expire_grant(&mut self, now: Duration, checkpoint_count: u64) -> Duration {
+        if std::mem::replace(&mut self.checkpoint_count, checkpoint_count) != checkpoint_count {
+            (self.expires_at, self.expiry_count) = (None, 0);
+        }
+        if checkpoint_count >= self.granted_count {
+            return Duration::MAX;
+        }
+        let timeout = GRANT_TIMEOUT * (1 << self.expiry_count.min(MAX_TIMEOUT_DOUBLING_COUNT));
+        let expires_at = *self.expires_at.get_or_insert(now + timeout);
+        if now < expires_at {
+            return expires_at;
+        }
+        self.expired_count = self.expired_count.max(self.granted_count);
+        self.granted_count = checkpoint_count;
+        self.expiry_count += 1;
+        (self.expires_at, self.granted_since, self.allowance) = (None, None, None);
+        Duration::MAX
     }
 
     /// Records that no hub answers, so that the view's age counts from `now` at the latest.
     pub fn record_no_hub(&mut self, now: Duration) {
         (self.outdated_since).get_or_insert(PastTime::from_age(now, 0));
-        self.allowance = None;
+        (self.allowance, self.expires_at) = (None, None);
     }
 
     /// The allowance for a chain of `checkpoint_count` checkpoints. It changes only when that can change the hub's
@@ -61,6 +96,7 @@ impl AllowanceSender {
         let next = Allowance {
             bytes_per_day: account.find_budget()?.0,
             granted_count: self.granted_count,
+            expired_count: self.expired_count,
             balance_bytes: is_finished.then_some(balance),
             is_full: is_finished
                 && balance >= full_balance - u64::from(was_full) * full_balance / 4,

@@ -56,6 +56,8 @@ impl ChainTimes {
 pub struct ViewCosts {
     /// The checkpoint count that the site reaches with what it has been sent.
     pub site_count: u64,
+    /// Greater than `site_count` if the site needs the checkpoints up to this count to get a certificate for the sent ones.
+    pub certified_count: u64,
     /// The hub's checkpoint count.
     pub hub_count: u64,
     /// The bytes of the entries between the two.
@@ -83,7 +85,7 @@ pub struct Grantor {
 impl Grantor {
     /// Records `allowance`, unless it has crossed a grant.
     pub fn handle_allowance(&mut self, allowance: Allowance) {
-        if allowance.granted_count >= self.granted_count {
+        if allowance.granted_count.max(allowance.expired_count) >= self.granted_count {
             (self.allowance, self.granted_count) = (Some(allowance), allowance.granted_count);
             self.quoted_step = None;
         }
@@ -110,7 +112,12 @@ impl Grantor {
         let is_idle = self.granted_count <= costs.site_count && costs.site_count < costs.hub_count;
         if std::mem::replace(&mut self.was_demanded, is_demanded) != is_demanded {
             // A download that a client has waited for is completed, so that its next attempt succeeds.
-            self.granted_count = costs.hub_count;
+            self.granted_count = costs.hub_count.max(previous_count);
+        } else if !is_demanded
+            && (previous_count..costs.certified_count).contains(&costs.site_count)
+        {
+            // The site commits no checkpoint without a certificate, and each hub stores different ones.
+            self.granted_count = costs.certified_count;
         } else if let Some(allowance) = self.allowance.filter(|_| is_idle && !is_demanded)
             && let Some(balance) = allowance.balance_bytes
         {

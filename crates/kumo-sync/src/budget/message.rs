@@ -51,8 +51,10 @@ pub struct UplinkRequest {
 pub struct Allowance {
     /// The site's budget.
     pub bytes_per_day: u64,
-    /// The greatest checkpoint count that any hub has granted.
+    /// The greatest checkpoint count that any hub has granted, or the site's own count after that grant has expired.
     pub granted_count: u64,
+    /// The greatest checkpoint count of an expired grant, or 0.
+    pub expired_count: u64,
     /// The bytes for one further grant, or `None` while the last one is unfinished.
     pub balance_bytes: Option<u64>,
     /// Whether the balance has stopped growing.

@@ -98,6 +98,7 @@ fn hub_grants_once_per_allowance_and_prefers_the_cheaper_step() {
     let (mut grantor, times) = (Grantor::default(), ChainTimes::default());
     let mut costs = ViewCosts {
         site_count: 10,
+        certified_count: 10,
         hub_count: 30,
         entry_bytes: 50_000,
         step: Some((20, 8_000)),
@@ -105,6 +106,7 @@ fn hub_grants_once_per_allowance_and_prefers_the_cheaper_step() {
     let allowance = |balance| Allowance {
         bytes_per_day: BUDGET,
         granted_count: 0,
+        expired_count: 0,
         balance_bytes: Some(balance),
         is_full: true,
     };
@@ -124,4 +126,58 @@ fn hub_grants_once_per_allowance_and_prefers_the_cheaper_step() {
         (advance(&mut grantor, costs), grantor.get_limit()),
         (None, 20)
     );
+}
+
+fn create_grant(checkpoint_count: u64) -> Grant {
+    Grant {
+        checkpoint_count,
+        present_age_ms: Some(0),
+        granted_age_ms: None,
+        required_bytes: None,
+    }
+}
+
+#[test]
+fn older_grant_of_another_hub_does_not_lower_the_granted_count() {
+    let mut sender = AllowanceSender::default();
+    sender.handle_grant(SECOND, create_grant(30));
+    sender.handle_grant(SECOND, create_grant(28));
+    let allowance = sender.update_allowance(&open_account(0, Some(BUDGET)), 30);
+    assert_eq!(allowance.unwrap().granted_count, 30);
+}
+
+#[test]
+fn unreachable_grant_expires_and_the_hub_grants_again() {
+    let (mut sender, mut grantor) = (AllowanceSender::default(), Grantor::default());
+    let (account, times) = (open_account(0, Some(BUDGET)), ChainTimes::default());
+    let mut grants = Vec::new();
+    // The site stays at 28 checkpoints, because no step arrives.
+    for minute in 0..40 {
+        let now = SECOND * 60 * minute;
+        sender.expire_grant(now, 28);
+        grantor.handle_allowance(sender.update_allowance(&account, 28).unwrap());
+        let costs = ViewCosts {
+            site_count: 28,
+            certified_count: 28,
+            hub_count: 100,
+            entry_bytes: 1_000_000,
+            step: Some((30 + u64::from(minute), 8_000)),
+        };
+        if let (Some(grant), _) = grantor.advance(now, costs, &times, false) {
+            grants.push((minute, grant.checkpoint_count));
+            sender.handle_grant(now, grant);
+        }
+    }
+    assert_eq!(grants, [(0, 30), (11, 41), (32, 62)]);
+}
+
+#[test]
+fn view_stays_outdated_after_its_grant_has_expired() {
+    let mut sender = AllowanceSender::default();
+    sender.handle_grant(SECOND, create_grant(30));
+    let expires_at = sender.expire_grant(SECOND, 28);
+    sender.expire_grant(expires_at, 28);
+    let allowance = sender.update_allowance(&open_account(0, Some(BUDGET)), 28);
+    assert!(allowance.unwrap().balance_bytes.is_some());
+    assert_eq!(sender.outdated_since, Some(PastTime::from_age(SECOND, 0)));
 }
