@@ -30,6 +30,8 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(10);
 const PAGE_TIMEOUT: Duration = Duration::from_secs(15);
 /// That delay once a write begins to wait, since the request may have been lost with its link.
 const AWAITED_PAGE_TIMEOUT: Duration = Duration::from_secs(2);
+/// The delay before a complete history is read again, while a write waits. The view may have lacked its logs.
+const REREAD_INTERVAL: Duration = Duration::from_millis(250);
 /// The longest wait of a write for the reload. It then counts as one that may be a duplicate.
 const MAX_WRITE_DELAY: Duration = Duration::from_secs(20);
 /// Writes no longer wait after this many requests for one page, since no confirmer may have that history.
@@ -70,6 +72,8 @@ struct Scan {
     attempt_count: u64,
     /// The first gap in this node's history when it last failed to read a page.
     history_gap: Option<std::ops::Range<u64>>,
+    /// When to read that page again if there is no gap. It is `None` while a job does.
+    reread_at: Option<Duration>,
 }
 
 /// A page that a job has read, unless that failed.
@@ -179,6 +183,13 @@ impl KeyReload {
             let request = scan.request;
             return self.start_page_job(context, context.env.key(), request, None);
         }
+        if let Some(scan) = &mut self.scan
+            && (scan.request_at.is_some() && scan.history_gap.is_none())
+            && (scan.reread_at.take_if(|time| context.env.is_due(*time))).is_some()
+        {
+            let request = scan.request;
+            return self.start_page_job(context, context.env.key(), request, None);
+        }
         let Some(view) = self
             .view
             .read_published(ViewKind::Latest)
@@ -206,6 +217,7 @@ impl KeyReload {
             request_at: None,
             attempt_count: 0,
             history_gap: None,
+            reread_at: None,
         });
         context.env.start_job(move || {
             let page = scan_tail(&view, member).ok();
@@ -259,7 +271,8 @@ impl KeyReload {
             }
             (None, Some(page), _) => self.store_page((output.request, page), context, records),
             (None, None, Some(scan)) if output.request.end_index < u64::MAX => {
-                scan.request_at = Some(context.env.now());
+                scan.request_at.get_or_insert(context.env.now());
+                scan.reread_at = Some(context.env.now() + REREAD_INTERVAL);
                 scan.history_gap = context.storage.history().find_missing_range(0);
             }
             (None, None, _) => self.abandon_scan(),
