@@ -68,6 +68,8 @@ impl TailSnapshot {
                 *offset < entries.len()
             });
         }
+        // Not earlier: a local write is held before it is stored, so its log would still look confirmed.
+        self.remove_confirmed_logs();
         Ok(())
     }
 
@@ -82,7 +84,6 @@ impl TailSnapshot {
             tail.runs = source.runs.clone();
             (tail.lengths.stored, tail.stored_hash) = (source.lengths.stored, source.stored_hash);
         }
-        self.remove_confirmed_logs();
     }
 
     /// Holds the next entries of the log in `slot`, which are `entries` from `offset` on. Returns their number.

@@ -127,6 +127,10 @@ impl History {
             extended.compute_heads_hash(),
             graph.tail().compute_heads_hash()
         );
+        if let Some(mut partial) = snapshot.with_checkpoints(extended.chain(), &extended) {
+            partial.add_entries(&extended, &[id.log]).unwrap();
+            assert_eq!(partial.compute_heads_hash(), extended.compute_heads_hash());
+        }
         let mut tracker = OrderTracker::new(snapshot).unwrap();
         tracker.update(extended).unwrap();
         let ids = read_tail(tracker.order(), 0, 64);
