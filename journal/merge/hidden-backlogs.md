@@ -68,3 +68,8 @@ One hub, a camp of four devices on 50 kbit/s up and 250 down, and a truck with 2
 In `returning_camps_overload_hubs --pause`, the worst hub applied each entry 1.001 times, against 1.2 to 1.8 with the timers.
 
 The truck's own claim still follows its backlog. So does that of a device which restarts while it holds the backlog.
+
+## A crash in the daily check
+
+One of three runs of 08644ae8 ended with a panic of a device's view thread. A local write is held in the view's target before the graph stores it, so its log looked confirmed,
+and `add_entries` removed that log before it added the entry. No test had combined a hidden backlog with such a write. The order's random histories now do, and showed the same panic.

@@ -104,3 +104,18 @@ every 0.75 s. Batches had become small, so the last 230,000 entries took 18 s. R
 3. **The download** of 11.3 MB takes 45 s of a camp's link. The rows once would take about 34 s, so a merge of 40 s also needs a smaller coding.
 
 No run with faults was made with steps.
+
+### The daily check with steps
+
+Three alternating runs of 08644ae8 and of release 0.4.0, on 32 cores. One run of 08644ae8 [crashed](hidden-backlogs.md#a-crash-in-the-daily-check), and the host of another was busy.
+
+| Measure | 0.4.0 | 08644ae8 |
+| --- | --- | --- |
+| Merged, s | 26.6; 27.1; 27.5 | 26.6; 26.8 |
+| Final, s | | 29.5; 30.8 |
+| CPU, s: a hub | 22.3; 29.4; 29.8 | 19.1; 20.6 |
+| … a camp device | 2.9; 3.0; 3.2 | 2.8; 3.0 |
+| … a truck device | 4.7; 4.9; 4.9 | 5.6; 6.2 |
+| The truck's download, MB | 4.5 | 4.6; 4.7 |
+
+A truck device got slower. That was not profiled.

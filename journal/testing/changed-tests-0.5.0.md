@@ -146,3 +146,13 @@ It ran no fault test, console test or real-process test. `.ci` is unchanged. A r
 | The simulator's checkers and `kumo check` | They add decisions, urgent rows, hidden entries and stored steps. |
 | The receipt's JSON, the transport's channels and `kumo bench shares` | They cover the decision, the fifth channel, and a camp that has just lost its uplink. |
 | `a_killed_download_resumes_…` | It kills after a quarter of the bytes, and allows 2.07 MB after the restart. The former limit could exceed a whole download. |
+
+### After that review
+
+Nobody else has reviewed these.
+
+| Test | Change |
+| --- | --- |
+| The order's random histories | They also add each local write to a partial snapshot. |
+| `kumo demo` | It waits for the division that ends the protection's wait. It required exactly one division, and hung once in CI when an empty one followed. |
+| `kumo check` | A backup waits until every thread of its node has stopped. One run in CI ended with a missing file, probably from a rename on a busy disk. |

@@ -36,7 +36,7 @@ const HOLD_MILLISECONDS: Range<u64> = 200..9_000;
 const GAP_MILLISECONDS: Range<u64> = 0..5_000;
 const CLOCK_OFFSETS_SECONDS: [i64; 5] = [-1_000_000_000, -3_600, -2, 86_400, 1_000_000_000];
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
-/// SIGSTOP is asynchronous, and a copy must not start before every thread has stopped.
+/// How long a node is paused before its copy, at least.
 const PAUSE_DELAY: Duration = Duration::from_millis(200);
 /// Longer than the time after which a stall needs an explanation.
 const MAX_EARLY_EPOCH_HOLD: Duration = Duration::from_secs(30);
@@ -45,8 +45,23 @@ const MAX_EARLY_EPOCH_HOLD: Duration = Duration::from_secs(30);
 pub async fn back_up_node(cluster: &Cluster, node: usize) -> anyhow::Result<()> {
     cluster.set_paused(node, true)?;
     sleep(PAUSE_DELAY).await;
+    // A thread stops only after its system call, which on a busy disk may rename a file seconds later.
+    while cluster.get_pid(node).is_some_and(has_running_thread) {
+        sleep(PAUSE_DELAY).await;
+    }
     disk::take_backup(&cluster.get_nodes()[node].data_directory)?;
     cluster.set_paused(node, false)
+}
+
+/// Whether a thread of the process `pid` has neither stopped nor exited.
+fn has_running_thread(pid: u32) -> bool {
+    let threads = std::fs::read_dir(format!("/proc/{pid}/task"));
+    threads.into_iter().flatten().flatten().any(|thread| {
+        let status = std::fs::read_to_string(thread.path().join("status")).unwrap_or_default();
+        ["R", "S", "D"]
+            .iter()
+            .any(|state| status.contains(&format!("State:\t{state}")))
+    })
 }
 
 /// A fault that is in force.

@@ -52,8 +52,12 @@ impl Demo {
                 iter_writers("escrow.acknowledge")
                     .any(|name| *name == self.cluster.get_nodes()[node].name)
             };
-            iter_writers("escrow.divide").count() == 1
-                && self.cluster.list_nodes().skip(1).all(has_acknowledged)
+            // A division that precedes the protection's confirmation is followed by an empty one, which ends its wait.
+            let ends_wait = |item: &Value| {
+                item["operation"]["type"] == "escrow.divide"
+                    && item["operation"]["observed_counter"].is_number()
+            };
+            items.iter().any(ends_wait) && self.cluster.list_nodes().skip(1).all(has_acknowledged)
         };
         repeat_until(|| self.list_automatic_entries(start), is_complete).await?;
         self.cluster
