@@ -8,8 +8,8 @@ use serde_json::Value;
 
 use crate::{SetupError, directory::write_private_file};
 
-/// The version that this release writes. Releases up to 0.2.0 have version 1, and 0.3.0 has version 2.
-pub(crate) const FORMAT_VERSION: u64 = 3;
+/// The version that this release writes. Releases up to 0.2.0 have version 1, 0.3.0 has 2, and 0.4.0 has 3.
+pub(crate) const FORMAT_VERSION: u64 = 4;
 
 /// Fails unless this release reads data of `version`.
 pub(crate) fn check_format_version(version: u64) -> Result<(), String> {

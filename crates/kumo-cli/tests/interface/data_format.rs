@@ -29,7 +29,7 @@ fn copy_old_tablet() -> TestNode {
 fn the_version_is_raised_before_any_data_is_opened() {
     let node = copy_old_tablet();
     let mut expected = read_identity(&node);
-    assert_eq!(std::mem::replace(&mut expected["version"], 3.into()), 1);
+    assert_eq!(std::mem::replace(&mut expected["version"], 4.into()), 1);
     let data_path = node.data_directory().join("data");
     fs::remove_dir_all(&data_path).unwrap();
     fs::write(&data_path, "").unwrap();
@@ -44,29 +44,30 @@ fn the_version_is_raised_before_any_data_is_opened() {
 /// A power loss leaves part of a temporary file, or the new version with the old data.
 #[test]
 fn an_interrupted_migration_continues_with_the_same_view() {
-    let interruptions: [fn(&TestNode); 4] = [
+    let interruptions: [fn(&TestNode); 5] = [
         |_| {},
         |node| fs::write(node.data_directory().join(".tmpAbC123"), "{\"vers").unwrap(),
         |node| write_version(node, 2),
         |node| write_version(node, 3),
+        |node| write_version(node, 4),
     ];
     let [expected, others @ ..] = interruptions.map(|interrupt_migration| {
         let mut node = copy_old_tablet();
         interrupt_migration(&node);
         node.start(&[]);
         node.wait_until_ready();
-        assert_eq!(read_identity(&node)["version"], 3);
+        assert_eq!(read_identity(&node)["version"], 4);
         get_hashes(&node, "latest")
     });
-    assert_eq!(others, [expected.clone(), expected.clone(), expected]);
+    assert_eq!(others, [(); 4].map(|()| expected.clone()));
 }
 
 #[test]
 fn a_newer_version_is_refused_and_kept() {
     let node = copy_old_tablet();
-    write_version(&node, 4);
+    write_version(&node, 5);
     node.assert_command_fails(&["serve", "--no-discovery"], b"", "run a newer release");
-    assert_eq!(read_identity(&node)["version"], 4);
+    assert_eq!(read_identity(&node)["version"], 5);
 }
 
 #[test]
