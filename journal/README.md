@@ -16,6 +16,7 @@ directory and give it a line here. `scripts/check_links.py` checks that.
 - [The truck merge, end to end](merge/truck-merge.md): the whole job's profile, and each change's gain
 - [Where the time goes in the truck merge](merge/where-the-time-goes.md): phases, tails and waits on one machine
 - [Steps of rows](merge/steps.md): stored differences instead of intermediate snapshots, their size by table, and what went wrong
+- [One hub with slow processors](merge/slow-hub.md)
 - [A camp gets entries or rows](merge/entries-or-rows.md): no pacing by downlinks, one encoding for all camps, and the last snapshot of a merge
 - [Credit, direct copies, and what counts as an outage](merge/overload.md): what ended the collapse
 - [Bulletins](merge/bulletins.md): a recall and a write's result overtake a camp's download

@@ -131,6 +131,8 @@ pub fn generate_seeds() -> BTreeMap<&'static str, Vec<Vec<u8>>> {
     let admission_messages = [
         AdmissionMessage::UploadPaused(true),
         AdmissionMessage::Backlog(u64::MAX),
+        AdmissionMessage::ViewLag(u64::MAX),
+        AdmissionMessage::ViewBehind,
     ];
     messages.extend(admission_messages.map(|message| message.to_message().encode().to_vec()));
     let heads = vec![kumo_log::Head {

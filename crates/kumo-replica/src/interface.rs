@@ -132,6 +132,11 @@ pub enum Output {
         /// Whether this node makes no progress through it.
         is_stalled: bool,
     },
+    /// See [`Topology::set_hub_behind`](kumo_sync::topology::Topology::set_hub_behind).
+    HubBehind {
+        /// The link to the hub.
+        link: LinkId,
+    },
     /// Closes a link.
     Close {
         /// The link.

@@ -44,6 +44,8 @@ pub struct Resources {
     pub max_batch_bytes: usize,
     /// The link of each hub, and then of each camp.
     pub site_links: Vec<SiteLink>,
+    /// A node, and how many times longer its view takes.
+    pub slow_view: Option<(crate::NodeId, u32)>,
 }
 
 impl Resources {

@@ -179,6 +179,11 @@ impl Transport {
         self.submit(Input::SetMembers(members));
     }
 
+    /// See [`Topology::set_hub_behind`](kumo_sync::topology::Topology::set_hub_behind).
+    pub fn set_hub_behind(&self, link: LinkId) {
+        self.submit(Input::SetHubBehind(link));
+    }
+
     /// See [`Topology::set_link_stalled`](kumo_sync::topology::Topology::set_link_stalled).
     pub fn set_link_stalled(&self, link: LinkId, is_stalled: bool) {
         self.submit(Input::SetLinkStalled(link, is_stalled));

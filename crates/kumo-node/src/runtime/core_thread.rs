@@ -257,6 +257,7 @@ impl Core {
                 Output::LinkStallChanged { link, is_stalled } => {
                     self.transport.set_link_stalled(link, is_stalled)
                 }
+                Output::HubBehind { link } => self.transport.set_hub_behind(link),
                 Output::Sync(job) => drop(self.sync_sender.send(job)),
                 Output::Job(job) => drop(self.job_sender.send(job)),
                 Output::Compute(job) => {

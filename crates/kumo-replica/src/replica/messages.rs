@@ -188,7 +188,7 @@ impl Replica {
                 (self.member_updates.proofs).handle_message(context, link, body.decode()?)
             }
             Topic::ADMISSION if is_member => {
-                (self.replicator).handle_admission_message(link, body.decode()?)
+                (self.replicator).handle_admission_message(context, link, body.decode()?)
             }
             Topic::STEPS if is_participant => {
                 (self.snapshots).handle_step_message(context, link, body.decode()?)

@@ -7,7 +7,7 @@ use kumo_order::Graph;
 use kumo_sync::{
     replication::{
         EntryExchange, LogRange, Peers,
-        admission::{AdmissionQueue, Deferred, FleetBacklog, Load},
+        admission::{AdmissionQueue, Deferred, FleetBacklog, Load, ViewLags},
         stored_logs::StoredLogs,
     },
     topology::LinkId,
@@ -35,6 +35,7 @@ pub(crate) enum Admission {
 pub(crate) struct AdmissionGate {
     queue: AdmissionQueue,
     fleet_backlog: FleetBacklog,
+    view_lags: ViewLags,
     /// The links that have closed with waiting batches, which are yet to be promised.
     closed_links: Vec<LinkId>,
     is_confirmer: bool,
@@ -70,6 +71,7 @@ impl AdmissionGate {
 
     pub fn remove_link(&mut self, link: LinkId) {
         self.fleet_backlog.remove_link(link);
+        self.view_lags.remove_link(link);
         if self.queue.has_link(link) {
             self.closed_links.push(link);
         }
@@ -105,17 +107,25 @@ impl AdmissionGate {
         self.fleet_backlog.handle_report(link, entry_count);
     }
 
+    pub fn handle_lag_report(&mut self, link: LinkId, entry_count: u64) {
+        self.view_lags.handle_report(link, entry_count);
+    }
+
+    fn count_unapplied_entries(&self, graph: &Graph) -> u64 {
+        let length = graph.chain().confirmed_length();
+        length.saturating_sub(self.applied_length.unwrap_or(length))
+    }
+
     /// Runs `action` with the present load, or with `None` if intake needs no credit.
     fn with_load<T>(
         &mut self,
         graph: &Graph,
         action: impl FnOnce(&mut AdmissionQueue, Option<Load<'_>>) -> T,
     ) -> T {
-        let length = graph.chain().confirmed_length();
         let load = Load {
             confirmer_count: graph.chain().confirmers().keys.len(),
             backlogs: self.fleet_backlog.get_backlogs(),
-            unapplied_count: length.saturating_sub(self.applied_length.unwrap_or(length)),
+            unapplied_count: (self.view_lags).compute_median(self.count_unapplied_entries(graph)),
             get_lengths: &|log: &LogId| graph.get_lengths(log),
         };
         action(&mut self.queue, self.needs_credit.then_some(load))
@@ -189,7 +199,7 @@ impl AdmissionGate {
         item
     }
 
-    /// Pauses and resumes uploads, and reports this confirmer's backlog to the others. Returns when to call again.
+    /// Pauses and resumes uploads, and reports this confirmer's backlog and lag to the others. Returns when to call again.
     pub fn send_reports(
         &mut self,
         now: Duration,
@@ -214,6 +224,11 @@ impl AdmissionGate {
             });
             exchange.count_offered_entries(now, peers, |link| self.queue.has_link(link), logs)
         });
+        let (own_count, window) = (
+            self.count_unapplied_entries(logs.graph),
+            self.queue.window(),
+        );
+        let deadline = deadline.min(self.view_lags.advance(now, peers, own_count, window));
         // Checkpoints and anchors follow admission in the order of steps.
         match self.blocked_at_count.take() {
             Some(count) if count != count_released_entries(logs.graph) => now,

@@ -100,13 +100,24 @@ impl Replicator {
         self.entry_receiver.gate.is_fleet_loaded(peers)
     }
 
-    pub fn handle_admission_message(&mut self, link: LinkId, message: AdmissionMessage) {
+    pub fn handle_admission_message(
+        &mut self,
+        context: &mut Context,
+        link: LinkId,
+        message: AdmissionMessage,
+    ) {
         match message {
             AdmissionMessage::UploadPaused(is_paused) => {
                 self.exchange.set_upload_paused(link, is_paused)
             }
             AdmissionMessage::Backlog(entry_count) => {
                 (self.entry_receiver.gate).handle_backlog_report(link, entry_count)
+            }
+            AdmissionMessage::ViewLag(entry_count) => {
+                (self.entry_receiver.gate).handle_lag_report(link, entry_count)
+            }
+            AdmissionMessage::ViewBehind => {
+                context.env.push_output(crate::Output::HubBehind { link })
             }
         }
     }

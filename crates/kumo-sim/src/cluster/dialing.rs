@@ -66,6 +66,7 @@ pub(crate) enum RouterEvent {
     Message(LinkId, Lane, Bytes),
     Responsiveness(LinkId, Responsiveness),
     Stalled(LinkId, bool),
+    HubBehind(LinkId),
     Closed(LinkId),
 }
 
@@ -270,6 +271,7 @@ impl Cluster {
             RouterEvent::Stalled(link, is_stalled) => {
                 router.topology.set_link_stalled(link, is_stalled)
             }
+            RouterEvent::HubBehind(link) => router.topology.set_hub_behind(now, link),
             RouterEvent::Members(members) => router.topology.set_members(members),
             RouterEvent::Status(link, status) => router.topology.handle_status(now, link, status),
             RouterEvent::Message(link, ..) if !router.peers.contains_key(&link) => {

@@ -418,6 +418,12 @@ impl Cluster {
                     self.schedule_for(node, Duration::ZERO, ProcessEvent::Router(event));
                 }
             }
+            Output::HubBehind { link } => {
+                if self.config.camp_count.is_some() {
+                    let event = RouterEvent::HubBehind(link);
+                    self.schedule_for(node, Duration::ZERO, ProcessEvent::Router(event));
+                }
+            }
             Output::Sync(job) => {
                 let delay = self.draw_delay(self.config.max_sync_delay);
                 let extra = self.sync_delay.filter(|(slow_node, _)| *slow_node == node);

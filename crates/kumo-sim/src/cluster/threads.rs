@@ -140,6 +140,8 @@ impl Cluster {
         let reused_count = after.entries_reused - before.entries_reused;
         let cost =
             resources.compute_cost(work) + resources.compute_view_cost(applied_count, reused_count);
+        let slow_view = resources.slow_view.filter(|(slow, _)| *slow == node);
+        let cost = cost * slow_view.map_or(1, |(_, factor)| factor);
         process.threads.view = process.threads.view.max(self.now) + cost;
         self.usage.nodes[node].work += work;
         self.usage.nodes[node].applied_count += applied_count + reused_count;

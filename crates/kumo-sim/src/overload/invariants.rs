@@ -76,6 +76,8 @@ impl fmt::Display for Measurement {
 pub struct OverloadReport {
     /// What happened in the run.
     pub statistics: Statistics,
+    /// When every device showed all writes as confirmed.
+    pub devices_merged_at: Option<Duration>,
     measurements: Vec<Measurement>,
 }
 
@@ -123,7 +125,10 @@ impl OverloadReport {
             devices,
             entry_count: (timeline.entry_count + timeline.fresh_count) as f64,
         };
-        let mut report = Self::default();
+        let mut report = Self {
+            devices_merged_at: timeline.devices_merged_at,
+            ..Self::default()
+        };
         report.measure_tails(&run);
         report.measure_work(&run);
         report.measure_uplinks(&run);

@@ -172,7 +172,7 @@ impl Merge<'_> {
                 }
             }
             Some(HubFault::Split(_)) => self.cluster.heal_network(),
-            Some(HubFault::SlowUplink) | None => return Ok(()),
+            Some(HubFault::SlowUplink | HubFault::SlowView) | None => return Ok(()),
         }
         self.timeline.fault = Some(start..self.timeline.now);
         Ok(())

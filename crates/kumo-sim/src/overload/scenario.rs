@@ -20,6 +20,7 @@ const MAX_EVENT_COUNT: u64 = 200_000_000;
 const MEGABIT: u64 = 125_000;
 const HUB_DELAY: Duration = Duration::from_millis(25);
 const SLOW_HUB_RATE: u64 = MEGABIT;
+const SLOW_VIEW_FACTOR: u32 = 8;
 const CAMP_LINKS: [SiteLink; 3] = [
     // A geostationary satellite.
     build_camp_link(MEGABIT / 2, 2 * MEGABIT, 275),
@@ -50,6 +51,8 @@ pub enum HubFault {
     Split(Duration),
     /// The last hub sends only 1 Mbit/s.
     SlowUplink,
+    /// The view of the last hub takes eight times as long.
+    SlowView,
 }
 
 /// A fleet whose camps all return at once.
@@ -107,6 +110,7 @@ impl OverloadScenario {
                 4 => Some(HubFault::LostMinority),
                 5 => Some(HubFault::Split(pause * 4)),
                 6 => Some(HubFault::SlowUplink),
+                7 => Some(HubFault::SlowView),
                 _ => None,
             },
             defect: None,
@@ -141,6 +145,8 @@ impl OverloadScenario {
             },
             max_batch_bytes: UPLOAD_BATCH_BYTES / self.get_byte_scale(),
             site_links: hub_links.chain(self.camp_links.iter().copied()).collect(),
+            slow_view: (self.fault == Some(HubFault::SlowView))
+                .then_some((self.hub_count - 1, SLOW_VIEW_FACTOR)),
         }
     }
 

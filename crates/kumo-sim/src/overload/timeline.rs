@@ -22,6 +22,8 @@ pub(super) struct Timeline {
     pub samples: Vec<(Duration, u64)>,
     /// When the chain first had `entry_count` entries.
     pub confirmed_at: Option<Duration>,
+    /// When every device showed all writes as confirmed.
+    pub devices_merged_at: Option<Duration>,
     /// When every running node showed all writes as confirmed.
     pub merged_at: Option<Duration>,
     pub fault: Option<Range<Duration>>,
@@ -69,6 +71,11 @@ impl Timeline {
             .take_if(|_| self.confirmed_count < self.entry_count);
         if self.confirmed_count >= self.entry_count {
             self.confirmed_at.get_or_insert(self.now);
+            let end_length = self.first_length + self.entry_count + self.fresh_count;
+            let mut devices = cluster.config.hub_count..cluster.nodes.len();
+            if devices.all(|node| get_confirmed_length(cluster, node) >= end_length) {
+                self.devices_merged_at.get_or_insert(self.now);
+            }
             let mut nodes =
                 (0..cluster.nodes.len()).filter(|node| cluster.nodes[*node].is_responsive());
             if self.confirmed_count >= self.entry_count + self.fresh_count

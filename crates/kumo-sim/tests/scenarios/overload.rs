@@ -109,6 +109,24 @@ fn a_hub_with_a_slow_uplink_takes_part_in_a_merge() -> TestResult {
 }
 
 #[test]
+fn a_hub_with_a_slow_view_does_not_delay_its_camps() -> TestResult {
+    let mut scenario = OverloadScenario {
+        backlogs: vec![6000; 6],
+        ..build_scenario()
+    };
+    scenario.camp_links[5] = scenario.camp_links[0];
+    let plain_duration = scenario.run()?.devices_merged_at.unwrap();
+    scenario.fault = Some(HubFault::SlowView);
+    let report = scenario.run()?;
+    let duration = report.devices_merged_at.unwrap();
+    assert!(
+        duration < plain_duration * 5 / 4,
+        "{duration:?}, against {plain_duration:?}"
+    );
+    report.check_invariant(Invariant::Recovery)
+}
+
+#[test]
 fn an_overload_run_is_reproducible() -> TestResult {
     assert_eq!(build_scenario().run()?, *PLAIN_REPORT);
     Ok(())

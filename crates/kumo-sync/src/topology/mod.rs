@@ -376,7 +376,7 @@ impl Topology {
         while self.deadline.is_some_and(|deadline| deadline <= now) {
             self.deadline = None;
             self.stalled_peers.remove_expired(now);
-            self.remove_expired_hub_rates(now);
+            self.remove_expired_hub_reports(now);
             self.select_route(now);
             let upstream_peer = self
                 .upstream

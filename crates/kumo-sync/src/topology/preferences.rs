@@ -16,6 +16,8 @@ const HUB_RATE_LIFETIME: Duration = Duration::from_secs(3_600);
 const MIN_HUB_RATE_RATIO: u32 = 3;
 /// How long a relay stays with a slow hub if another has been slow too. The cause is then probably common to all.
 const HUB_CHANGE_DELAY: Duration = Duration::from_secs(300);
+/// How long a relay avoids a hub whose view is behind. It returns only when it next rebalances.
+const BEHIND_HUB_DURATION: Duration = Duration::from_secs(60);
 
 #[derive(Debug, Default)]
 pub(super) struct Preferences {
@@ -26,6 +28,8 @@ pub(super) struct Preferences {
     hub_change_at: Duration,
     /// The bytes per second of each hub that has a slow uplink, and until when that counts.
     hub_rates: BTreeMap<PublicKey, (u32, Duration)>,
+    /// Until when each hub whose view is behind is avoided.
+    behind_hubs: BTreeMap<PublicKey, Duration>,
 }
 
 impl Topology {
@@ -99,8 +103,7 @@ impl Topology {
 
     /// Records the report of the hub on `link`: the bytes per second of its own uplink, or `None` if that is not slow.
     pub fn set_hub_rate(&mut self, now: Duration, link: LinkId, rate: Option<u32>) {
-        let peer = self.links.get(link).map(|state| state.peer);
-        let Some(hub) = peer.filter(|peer| self.members.confirmers.contains(peer)) else {
+        let Some(hub) = self.find_linked_hub(link) else {
             return;
         };
         let rates = &mut self.preferences.hub_rates;
@@ -115,24 +118,46 @@ impl Topology {
         self.schedule_update();
     }
 
-    pub(super) fn remove_expired_hub_rates(&mut self, now: Duration) {
-        let rates = &mut self.preferences.hub_rates;
-        let count = rates.len();
-        rates.retain(|_, (_, end)| now < *end);
-        self.hubs.take_if(|_| rates.len() < count);
-        if let Some(end) = rates.values().map(|(_, end)| *end).min() {
+    /// Records that the view of the hub on `link` is far behind those of most hubs. A relay then moves to another one.
+    pub fn set_hub_behind(&mut self, now: Duration, link: LinkId) {
+        if let Some(hub) = self.find_linked_hub(link) {
+            (self.preferences.behind_hubs).insert(hub, now + BEHIND_HUB_DURATION);
+            self.hubs = None;
+            self.schedule_update();
+        }
+    }
+
+    fn find_linked_hub(&self, link: LinkId) -> Option<PublicKey> {
+        let peer = self.links.get(link).map(|state| state.peer);
+        peer.filter(|peer| self.members.confirmers.contains(peer))
+    }
+
+    pub(super) fn remove_expired_hub_reports(&mut self, now: Duration) {
+        let Preferences {
+            hub_rates,
+            behind_hubs,
+            ..
+        } = &mut self.preferences;
+        let count = hub_rates.len() + behind_hubs.len();
+        hub_rates.retain(|_, (_, end)| now < *end);
+        behind_hubs.retain(|_, end| now < *end);
+        self.hubs
+            .take_if(|_| hub_rates.len() + behind_hubs.len() < count);
+        let ends = (hub_rates.values().map(|(_, end)| end)).chain(behind_hubs.values());
+        if let Some(end) = ends.min().copied() {
             self.schedule_update_at(end);
         }
     }
 
-    /// Whether another hub is known or assumed to have a much faster uplink than `hub`.
+    /// Whether the view of `hub` is behind, or another hub is known or assumed to have a much faster uplink.
     pub(super) fn is_slow_hub(&self, hub: &PublicKey) -> bool {
         let rates = &self.preferences.hub_rates;
-        rates.get(hub).is_some_and(|(rate, _)| {
-            (self.members.confirmers.iter()).any(|other| {
-                (rates.get(other)).is_none_or(|(other, _)| *other / MIN_HUB_RATE_RATIO > *rate)
+        self.preferences.behind_hubs.contains_key(hub)
+            || rates.get(hub).is_some_and(|(rate, _)| {
+                (self.members.confirmers.iter()).any(|other| {
+                    (rates.get(other)).is_none_or(|(other, _)| *other / MIN_HUB_RATE_RATIO > *rate)
+                })
             })
-        })
     }
 
     /// The hubs' addresses, most preferred first.
@@ -148,7 +173,7 @@ impl Topology {
 
     /// The hub to dial in place of a slow one. A hub that does not answer is passed over.
     pub(super) fn find_faster_hub(&mut self, now: Duration) -> Option<Address> {
-        if now < self.preferences.hub_change_at {
+        if now < self.preferences.hub_change_at && self.preferences.behind_hubs.is_empty() {
             self.schedule_update_at(self.preferences.hub_change_at);
             return None;
         }

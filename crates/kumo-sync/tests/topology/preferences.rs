@@ -76,6 +76,27 @@ fn a_camp_leaves_a_slow_hub_until_the_report_expires() {
 }
 
 #[test]
+fn a_camp_leaves_a_hub_whose_view_is_behind_and_later_returns() {
+    for seed in list_seeds(5) {
+        let mut network = start_converged(seed, 3, 1, 3);
+        let (relay, hub) = (
+            find_relay(&network, 3..6).unwrap(),
+            find_hub(&network, 3..6),
+        );
+        network.uplink_up_count = 0;
+        network.update_topology(relay, |topology, now| {
+            topology.set_hub_behind(now, topology.find_hub_uplink().unwrap());
+        });
+        network.run_until(3.0, |network| {
+            find_hub(network, 3..6).is_some_and(|other| Some(other) != hub)
+        });
+        network.run_for(2 * MINUTE);
+        assert_eq!(network.uplink_up_count, 1);
+        network.run_until(600.0, |network| find_hub(network, 3..6) == hub);
+    }
+}
+
+#[test]
 fn a_camp_stops_moving_once_every_hub_is_about_as_slow() {
     let mut network = start_converged(0, 3, 1, 1);
     network.uplink_up_count = 0;

@@ -66,6 +66,7 @@ pub(crate) enum Input {
     CloseLink(LinkId),
     SetMembers(MemberSet),
     SetLinkStalled(LinkId, bool),
+    SetHubBehind(LinkId),
     PublishAddress(Box<Keypair>, Address),
     SetSuspended(bool),
     SetDiskBlocked(bool),
@@ -333,6 +334,7 @@ impl Engine {
             Input::HubProbed(requester, round_trip) => {
                 self.handle_hub_probed(requester, round_trip)
             }
+            Input::SetHubBehind(link) => self.topology.set_hub_behind(self.get_time(), link),
             Input::SetLinkStalled(link, is_stalled) => {
                 self.topology.set_link_stalled(link, is_stalled)
             }

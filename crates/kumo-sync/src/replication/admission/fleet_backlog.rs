@@ -11,7 +11,7 @@ use crate::{
 /// The time between two counts of this confirmer's backlog, unless its chain grows.
 const COUNT_INTERVAL: Duration = Duration::from_millis(100);
 /// The shortest time between two reports on a link, unless a backlog begins or ends.
-const REPORT_INTERVAL: Duration = Duration::from_millis(250);
+pub(super) const REPORT_INTERVAL: Duration = Duration::from_millis(250);
 /// A smaller backlog is reported as none.
 const MIN_REPORTED_ENTRIES: u64 = 256;
 

@@ -11,6 +11,10 @@ pub enum AdmissionMessage {
     UploadPaused(bool),
     /// To another confirmer: the unconfirmed entries that the sender's camps have announced.
     Backlog(u64),
+    /// To another confirmer: the confirmed entries that the sender's view lacks.
+    ViewLag(u64),
+    /// To a device: the sender's view is far behind those of most confirmers, which would serve the device sooner.
+    ViewBehind,
 }
 
 impl TopicMessage for AdmissionMessage {

@@ -11,6 +11,7 @@ mod message;
 #[cfg(test)]
 mod tests;
 mod usage;
+mod view_lags;
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -26,6 +27,7 @@ pub use self::{
     fleet_backlog::{Backlogs, FleetBacklog},
     handover::{HandoverMessage, Promises},
     message::AdmissionMessage,
+    view_lags::ViewLags,
 };
 use self::{
     credit::{Balance, Credit},
@@ -34,8 +36,7 @@ use self::{
 use super::{LogRange, Peers, TopicMessage};
 use crate::topology::LinkId;
 
-/// While this confirmer's view lags, it admits one entry in this time. It must apply the others' intake in any case, so a
-/// lower rate would only make its camps the last.
+/// While most confirmers' views lag, each admits one entry in this time.
 const LAGGING_ENTRY_INTERVAL: Duration = Duration::from_micros(50);
 /// A link is paused from this many waiting bytes on, which are a minute of a satellite uplink.
 const MAX_LINK_BYTES: usize = 4 << 20;
@@ -52,7 +53,7 @@ pub struct Load<'a> {
     pub confirmer_count: usize,
     /// What the camps have announced.
     pub backlogs: Backlogs,
-    /// The confirmed entries that this node's view lacks.
+    /// The confirmed entries that the median confirmer's view lacks.
     pub unapplied_count: u64,
     /// The lengths of a log.
     pub get_lengths: &'a dyn Fn(&LogId) -> LogLengths,
