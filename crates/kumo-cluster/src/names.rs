@@ -10,6 +10,11 @@ pub fn format_device_name(index: usize) -> String {
     format!("device-{index:04}")
 }
 
+/// Returns `member-00000`, `member-00001` and so on, for members that have no process.
+pub fn format_emulated_member_name(index: usize) -> String {
+    format!("member-{index:05}")
+}
+
 /// Returns `camp-00`, `camp-01` and so on.
 pub fn format_camp_name(index: usize) -> String {
     format!("camp-{index:02}")

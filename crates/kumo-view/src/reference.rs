@@ -49,6 +49,12 @@ impl<'a> Replay<'a> {
         self
     }
 
+    /// Replaces the rows, for example with the [`rows`](Self::rows) of a replay in another process.
+    pub fn with_rows(mut self, rows: BTreeMap<Vec<u8>, Vec<u8>>) -> Self {
+        self.rows = rows;
+        self
+    }
+
     /// Has the operation `id` rejected for `reason`, as a [`Revocation`](crate::Revocation) can.
     pub fn insert_rejection(&mut self, id: EntryId, reason: Reason) {
         self.rejections.insert(id, reason);

@@ -65,6 +65,28 @@ fn return_is_verified_when_the_leader_is_lost_and_its_recording_gives_the_same_r
 }
 
 #[test]
+fn return_across_hosts_emulates_each_uplink_and_verifies_the_logs_of_all_members() {
+    let subnet = kumo_cluster::subnet::Subnet::claim(None).unwrap();
+    let [hub, first, second] = [0, 1, 2].map(|index| subnet.get_listen_address(index).ip());
+    let command = format!(
+        "bench return --emulate-uplinks --hub-hosts {hub} --camp-hosts {first},{second} --base-port 27500 --secret test \
+         --confirmers 1 --camps 4 --returning-camps 3 --devices 4 --members 12 --operations 3000 --items 2 --uplink rtt_ms=400"
+    );
+    let sandboxes = [(); 4].map(|()| Sandbox::new());
+    let _hosts = [(0, hub), (1, first), (2, second)]
+        .map(|(index, host)| sandboxes[index].spawn_launcher(&format!("{command} --host {host}")));
+    // The setup fails if a camp has another's entries, or a hub has any.
+    let report = sandboxes[3].run_json(&command);
+    assert_eq!(
+        ["verified", "confirmed_operations", "emulated_member_count"].map(|name| &report[name]),
+        [&json!(true), &json!(3_000), &json!(8)]
+    );
+    // A handshake, the upload and the checkpoint cross the emulated link.
+    assert!(report["devices"]["p90"].as_f64().unwrap() > 0.8, "{report}");
+    assert!(report["hub_time"]["cpu_seconds"]["core"].is_f64());
+}
+
+#[test]
 fn nodes_csv_has_the_phases_of_each_node() {
     let sandbox = Sandbox::new();
     let report = sandbox.run_json(&format!("{SMALL_MERGE} --backlog 50 --nodes-csv nodes.csv"));

@@ -4,24 +4,28 @@
 //! processes. This runs a node's own steps for each write instead: the ledger's preparation and rules on the
 //! group's view, the head rule, and one signature with the device's key.
 
-use std::collections::HashMap;
+use std::borrow::Cow;
+use std::collections::{BTreeMap, HashMap};
 use std::time::SystemTime;
 
 use bytes::Bytes;
 use kumo_chain::ChainState;
-use kumo_clock::{ClockState, EvidenceSchedule};
+use kumo_clock::{ClockId, ClockReading, ClockSample, ClockState, EvidenceSchedule};
 use kumo_ledger::Ledger;
 use kumo_log::batch::{Batch, split_runs};
-use kumo_log::{DatabaseId, EntriesBuilder, EntryFields, EntryId, LogWriter, Payload, Run, Slice};
+use kumo_log::{
+    DatabaseId, EntriesBuilder, EntryFields, EntryId, Keypair, LogWriter, Payload, Run, Slice,
+};
 use kumo_order::{Graph, TailSnapshot};
 use kumo_view::reference::Replay;
-use kumo_view::{Application, Writer};
+use kumo_view::{Application, Periods, Writer};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rand_distr::Exp1;
+use serde::{Deserialize, Serialize};
 
 use super::merge::SimulatedClocks;
-use crate::client::{Digest, NodeClient};
+use crate::client::{Digest, KeyKind, NodeClient};
 use crate::launcher::Cluster;
 use crate::offline::OfflineWriter;
 use crate::verify::{SavedOperations, Verification, verify_history};
@@ -82,6 +86,80 @@ impl Departure {
     pub async fn replay_history(&self, cluster: &Cluster) -> anyhow::Result<Verification> {
         let (hubs, digest) = (cluster.list_hubs(), self.digest.clone());
         verify_history(cluster, hubs, digest, &self.saved).await
+    }
+}
+
+/// The state of a clock that a hub has verified with `sample`.
+pub(super) fn build_confirmed_clock(
+    reading: ClockReading,
+    sample: Option<ClockSample>,
+) -> ClockState {
+    ClockState {
+        reading,
+        sample,
+        is_confirmed: true,
+        correction_ms: 0,
+        min_hub_time_ms: None,
+        steps: Default::default(),
+        majority_sample: None,
+    }
+}
+
+/// A [`Departure`] with the plain replay of its view.
+pub(super) struct DepartureView {
+    pub departure: Departure,
+    pub replay: Replay<'static>,
+    pub periods: Periods,
+}
+
+/// What another process needs of a [`DepartureView`] in the first period.
+#[derive(Serialize, Deserialize)]
+struct EncodedView<'a> {
+    digest: Digest,
+    checkpoint_count: u64,
+    simulated_seconds: f64,
+    clocks: Vec<(usize, ClockReading, Option<ClockSample>)>,
+    rows: Cow<'a, BTreeMap<Vec<u8>, Vec<u8>>>,
+}
+
+impl DepartureView {
+    pub fn encode(&self) -> anyhow::Result<Vec<u8>> {
+        let (departure, index) = (&self.departure, self.periods.index());
+        anyhow::ensure!(
+            index == 0,
+            "the camps leave in period {index}; expected 0, so raise --period-entries"
+        );
+        let clocks = departure.clocks.iter();
+        let view = EncodedView {
+            digest: departure.digest.clone(),
+            checkpoint_count: departure.checkpoint_count,
+            simulated_seconds: departure.simulated_seconds,
+            clocks: clocks
+                .map(|(&node, clock)| (node, clock.reading, clock.sample))
+                .collect(),
+            rows: Cow::Borrowed(self.replay.rows()),
+        };
+        Ok(zstd::encode_all(&postcard::to_vec(&view)?[..], 0)?)
+    }
+
+    pub fn decode(bytes: &[u8], rules_version: u32, keys: KeyKind) -> anyhow::Result<Self> {
+        let view: EncodedView = postcard::from_bytes(&zstd::decode_all(bytes)?)?;
+        let clocks = view.clocks.into_iter();
+        Ok(Self {
+            departure: Departure {
+                digest: view.digest,
+                checkpoint_count: view.checkpoint_count,
+                saved: SavedOperations::new(keys),
+                simulated_seconds: view.simulated_seconds,
+                clocks: clocks
+                    .map(|(node, reading, sample)| (node, build_confirmed_clock(reading, sample)))
+                    .collect(),
+            },
+            replay: Replay::new(&Ledger)
+                .with_rules_version(rules_version)
+                .with_rows(view.rows.into_owned()),
+            periods: Periods::from_starts([0]).with_last_raise(0),
+        })
     }
 }
 
@@ -176,23 +254,45 @@ impl Crew {
         departure: &Departure,
         verification: &Verification,
     ) -> anyhow::Result<Self> {
+        Self::with_emulated_members(
+            cluster,
+            nodes,
+            Vec::new(),
+            departure,
+            &verification.replay,
+            &verification.periods,
+        )
+    }
+
+    /// Like [`Self::new`], with further `members` that have no process. Each has a clock of its own, which shows the time
+    /// of the first node's.
+    pub fn with_emulated_members(
+        cluster: &Cluster,
+        nodes: &[usize],
+        members: Vec<(String, Keypair)>,
+        departure: &Departure,
+        replay: &Replay<'static>,
+        periods: &Periods,
+    ) -> anyhow::Result<Self> {
         let (genesis, database) = (cluster.get_genesis(), cluster.compute_database_id());
-        let create_device = |&node: &usize| {
-            let clock = departure.clocks.get(&node).copied();
-            let node = &cluster.get_nodes()[node];
-            let log = LogWriter::new(
-                node.keypair.clone(),
-                database,
-                kumo_node::generate_random_bytes(),
-            );
+        let get_clock = |node: &usize| departure.clocks.get(node).copied();
+        let real_members = nodes.iter().map(|index| {
+            let node = &cluster.get_nodes()[*index];
+            (node.name.clone(), node.keypair.clone(), get_clock(index))
+        });
+        let emulated_members = members.into_iter().map(|(name, keypair)| {
+            let mut clock = nodes.first().and_then(get_clock);
+            if let Some(clock) = &mut clock {
+                clock.reading.clock = ClockId(rand::random());
+            }
+            (name, keypair, clock)
+        });
+        let create_device = |(name, keypair, clock): (String, Keypair, _)| {
             let writer = Writer {
-                periods: verification.periods.clone(),
-                ..Writer::new(
-                    node.keypair.public_key(),
-                    node.name.clone(),
-                    genesis.rules_version,
-                )
+                periods: periods.clone(),
+                ..Writer::new(keypair.public_key(), name, genesis.rules_version)
             };
+            let log = LogWriter::new(keypair, database, kumo_node::generate_random_bytes());
             Device {
                 writer: OfflineWriter::new(
                     writer,
@@ -209,8 +309,11 @@ impl Crew {
         };
         Ok(Self {
             database,
-            devices: nodes.iter().map(create_device).collect(),
-            view: verification.replay.clone(),
+            devices: real_members
+                .chain(emulated_members)
+                .map(create_device)
+                .collect(),
+            view: replay.clone(),
             graph: Graph::new(&ChainState::new(genesis.clone())?).snapshot(),
         })
     }

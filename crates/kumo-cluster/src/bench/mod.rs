@@ -195,7 +195,7 @@ async fn shape_links(
     emulator.set_shaping(true);
     if profile.camp_uplink.round_trip.is_zero()
         || profile.uses_tunnel
-        || !cluster.get_nodes()[0].is_local()
+        || !(devices.iter()).all(|&device| cluster.get_nodes()[device].is_local())
     {
         return Ok(());
     }

@@ -23,7 +23,7 @@ use crate::workload::StandardWorkload;
 
 const READ_INTERVAL: Duration = Duration::from_millis(10);
 /// The most writes that wait for their confirmation in a request. A node refuses its 4,097th request, which
-/// an outage of a few minutes would reach.
+/// an outage of a few minutes would reach. Each node has an equal share, because its writes are confirmed in order.
 const MAX_CONFIRMATION_REQUESTS: usize = 3072;
 
 /// What a latency was measured for.
@@ -169,7 +169,14 @@ async fn run_probes(
     let mut read_timer = interval(READ_INTERVAL);
     let (mut generator, mut streams, mut tasks) =
         (ChaCha8Rng::seed_from_u64(0), HashMap::new(), JoinSet::new());
-    let permits = Arc::new(Semaphore::new(MAX_CONFIRMATION_REQUESTS));
+    let permit_count = MAX_CONFIRMATION_REQUESTS.div_ceil(config.nodes.len().max(1));
+    let create_permits = |node| {
+        (
+            node,
+            Arc::new([(); 2].map(|()| Semaphore::new(permit_count))),
+        )
+    };
+    let permits = HashMap::<_, _>::from_iter(config.nodes.iter().map(create_permits));
     while let Some(&node) = config.nodes.choose(&mut generator) {
         let client = cluster.get_client(node).clone();
         tokio::select! {
@@ -177,7 +184,7 @@ async fn run_probes(
             _ = write_timer.tick(), if config.write_rate > 0 => {
                 let stream = streams.entry(node).or_insert_with(|| config.workload.generate_live(node));
                 let operation = stream.next().unwrap_or_default();
-                tasks.spawn(probe_write(client, node, operation, config.waits_for_decisions, config.saved.clone(), permits.clone(), results.clone()));
+                tasks.spawn(probe_write(client, node, operation, config.waits_for_decisions, config.saved.clone(), permits[&node].clone(), results.clone()));
             }
             _ = read_timer.tick() => {
                 tasks.spawn(probe_read(client, node, stock_keys.choose(&mut generator).cloned(), results.clone()));
@@ -216,7 +223,7 @@ async fn probe_write(
     operation: String,
     waits_for_decision: bool,
     saved: SavedOperations,
-    confirmation_permits: Arc<Semaphore>,
+    permits: Arc<[Semaphore; 2]>,
     results: ProbeResults,
 ) -> anyhow::Result<()> {
     let finish_write = results.start_measurement(ProbeKind::Write, node);
@@ -225,8 +232,10 @@ async fn probe_write(
         waits_for_decision.then(|| results.start_measurement(ProbeKind::Decision, node));
     let receipt = write_with_retry(&client, &operation, &saved).await?;
     finish_write();
+    let [decision_permits, confirmation_permits] = &*permits;
     let mut decision = None;
     if let Some(finish_decision) = finish_decision {
+        let _permit = decision_permits.acquire().await?;
         decision = client.wait_for_decision(&receipt.id).await?.decision;
         finish_decision();
     }

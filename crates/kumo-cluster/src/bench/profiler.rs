@@ -16,7 +16,7 @@ use crate::launcher::Cluster;
 use crate::records::append_record;
 
 const HOST_RECORD_INTERVAL: Duration = Duration::from_secs(4);
-const MIN_INTERVAL: Duration = Duration::from_millis(400);
+pub(super) const MIN_INTERVAL: Duration = Duration::from_millis(400);
 /// The profiler sleeps this many times as long as it works.
 const IDLE_RATIO: u32 = 3;
 
@@ -62,8 +62,17 @@ pub struct Profiler {
 
 impl Profiler {
     pub fn start(cluster: &Arc<Cluster>) -> Self {
+        Self::start_with_interval(cluster, MIN_INTERVAL)
+    }
+
+    /// Samples each node about once per `min_interval`.
+    pub fn start_with_interval(cluster: &Arc<Cluster>, min_interval: Duration) -> Self {
         let (profiles, mut task) = (Arc::default(), JoinSet::new());
-        task.spawn(record_samples(cluster.clone(), Arc::clone(&profiles)));
+        task.spawn(record_samples(
+            cluster.clone(),
+            Arc::clone(&profiles),
+            min_interval,
+        ));
         Self {
             profiles,
             _task: task,
@@ -77,7 +86,7 @@ impl Profiler {
 }
 
 /// One record of the file of `kumo cluster host --profile`.
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct HostProfile {
     /// The samples since the previous record.
     pub profiles: Profiles,
@@ -104,6 +113,7 @@ type Reading = (HashMap<u32, ThreadSample>, f64);
 async fn record_samples(
     cluster: Arc<Cluster>,
     profiles: Arc<Mutex<Profiles>>,
+    min_interval: Duration,
 ) -> anyhow::Result<()> {
     let mut previous_readings = HashMap::<usize, Reading>::new();
     loop {
@@ -122,7 +132,7 @@ async fn record_samples(
         }
         previous_readings = readings;
         // A random interval cannot stay in phase with the nodes' timers.
-        let interval = MIN_INTERVAL.max(IDLE_RATIO * start.elapsed());
+        let interval = min_interval.max(IDLE_RATIO * start.elapsed());
         tokio::time::sleep(interval.mul_f64(rand::random_range(0.5..1.5))).await;
     }
 }

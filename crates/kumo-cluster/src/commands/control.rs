@@ -63,29 +63,41 @@ pub(super) fn serve_cluster(
     is_json: bool,
 ) -> anyhow::Result<()> {
     run_until_signal::<()>(async {
-        let has_emulator = matches!(config.placement, Placement::Local);
-        let is_benchmark_host = config.plan.trucks.iter().any(|truck| !truck.is_empty());
         if config.links.uses_tunnel {
             let pid = std::process::id();
             eprintln!("Run other commands after `nsenter --target {pid} --user --net --preserve-credentials`.");
         }
-        let cluster = Cluster::create(config)?;
-        let token = hex::encode(kumo_node::generate_random_bytes::<32>());
-        let launcher = Arc::new(Launcher {
-            cluster,
-            token,
-            has_emulator,
-            file_lock: Default::default(),
-        });
-        launcher.remove_files();
-        launcher.cluster.connect_all().await?;
-        tokio::select! {
-            result = launcher.serve_requests(is_json) => result,
-            Some(Err(error)) = async { Some(write_host_profile(&launcher.cluster, &profile_path?).await) } => Err(error),
-            error = launcher.wait_for_logged_error(), if is_benchmark_host => Err(error),
-        }
+        let has_emulator = matches!(config.placement, Placement::Local);
+        run_launcher(Cluster::create(config)?, has_emulator, profile_path, is_json).await
     })
     .map(drop)
+}
+
+/// Starts the local nodes of `cluster`, and serves requests until it is dropped.
+pub(crate) async fn run_launcher(
+    cluster: Arc<Cluster>,
+    has_emulator: bool,
+    profile_path: Option<PathBuf>,
+    is_json: bool,
+) -> anyhow::Result<()> {
+    let is_benchmark_host = cluster
+        .get_plan()
+        .trucks
+        .iter()
+        .any(|truck| !truck.is_empty());
+    let launcher = Arc::new(Launcher {
+        cluster,
+        token: hex::encode(kumo_node::generate_random_bytes::<32>()),
+        has_emulator,
+        file_lock: Default::default(),
+    });
+    launcher.remove_files();
+    launcher.cluster.connect_all().await?;
+    tokio::select! {
+        result = launcher.serve_requests(is_json) => result,
+        Some(Err(error)) = async { Some(write_host_profile(&launcher.cluster, &profile_path?).await) } => Err(error),
+        error = launcher.wait_for_logged_error(), if is_benchmark_host => Err(error),
+    }
 }
 
 struct Launcher {

@@ -1,7 +1,7 @@
 //! `kumo cluster` and `kumo demo`.
 
 mod cluster;
-mod control;
+pub(crate) mod control;
 mod demo;
 mod power_loss;
 

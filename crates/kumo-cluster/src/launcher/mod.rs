@@ -150,7 +150,7 @@ impl Cluster {
             .map(|node| Endpoint {
                 site: node.site.clone(),
                 listen_address: node.addresses.listen,
-                proxy_address: node.addresses.dial,
+                proxy_address: (node.addresses.dial).filter(|_| node.addresses.is_reachable),
                 is_local: node.is_local(),
             });
         let light_endpoints = (0..light_site_count)
@@ -213,6 +213,11 @@ impl Cluster {
         let enrolled_device_count = self.enrolled_device_count.load(Ordering::Relaxed);
         self.directory
             .write_plan(&self.plan, self.subnet.get_number(), enrolled_device_count)
+    }
+
+    /// Returns the cluster's shape.
+    pub fn get_plan(&self) -> &ClusterPlan {
+        &self.plan
     }
 
     /// Returns the cluster's directory.

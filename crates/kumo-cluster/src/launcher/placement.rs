@@ -45,6 +45,14 @@ pub enum Placement {
         /// One of the names in `hosts`.
         own_host: String,
     },
+    /// The camps that `hosts` assigns to `own_host`, each behind an emulated uplink. They dial the hubs on the real network,
+    /// and cannot reach the camps of other hosts.
+    Camps {
+        /// The hosts of the cluster.
+        hosts: HostArgs,
+        /// One of the camp hosts.
+        own_host: String,
+    },
     /// The trucks, behind the link emulator. The other nodes run on these hosts.
     Trucks(HostArgs),
 }
@@ -56,6 +64,8 @@ pub(super) struct Addresses {
     pub(super) api: SocketAddr,
     /// Where this launcher's nodes dial the node, if they can.
     pub(super) dial: Option<SocketAddr>,
+    /// Whether the emulator listens at `dial`.
+    pub(super) is_reachable: bool,
     /// Whether this launcher runs the node.
     pub(super) is_local: bool,
     /// Whether the node must ignore the addresses that peers advertise, which bypass the emulator.
@@ -87,13 +97,16 @@ impl Placement {
                 listen: subnet.get_listen_address(node),
                 api: subnet.get_api_address(node),
                 dial: self.uses_emulator().then(|| get_dial_address(node)),
+                is_reachable: true,
                 is_local: self.uses_emulator(),
                 is_confined: matches!(self, Placement::Trucks(_)),
             })
             .collect();
         let (hosts, own_host) = match self {
             Placement::Local => return Ok(addresses),
-            Placement::Host { hosts, own_host } => (hosts, Some(own_host)),
+            Placement::Host { hosts, own_host } | Placement::Camps { hosts, own_host } => {
+                (hosts, Some(own_host))
+            }
             Placement::Trucks(hosts) => (hosts, None),
         };
         let mut next_addresses = BTreeMap::new();
@@ -128,12 +141,21 @@ impl Placement {
             let is_hidden = own_host.is_none()
                 && node >= plan.confirmer_count
                 && !links.is_same_lan(&plan.format_site(node), &format_truck_name(0));
+            let is_local = own_host == Some(host);
+            let is_behind_emulator =
+                matches!(self, Placement::Camps { .. }) && node >= plan.confirmer_count;
             *addresses = Addresses {
-                listen,
+                listen: if is_behind_emulator {
+                    addresses.listen
+                } else {
+                    listen
+                },
                 api: SocketAddr::new(listen.ip(), listen.port() + 1),
                 dial: addresses.dial.or(Some(listen)).filter(|_| !is_hidden),
-                is_local: own_host == Some(host),
-                is_confined: false,
+                // The other hosts' camps are still listed, because a camp selects its hub by its rank among all sites.
+                is_reachable: is_local || !is_behind_emulator,
+                is_local,
+                is_confined: is_behind_emulator,
             };
         }
         Ok(addresses)
@@ -141,6 +163,16 @@ impl Placement {
 }
 
 impl HostArgs {
+    /// Returns where `host` serves a benchmark: on the port before those of its nodes.
+    pub(crate) fn resolve_service_address(&self, host: &str) -> anyhow::Result<SocketAddr> {
+        ensure!(
+            self.base_port > 1,
+            "--base-port is {}; expected at least 2",
+            self.base_port
+        );
+        Ok((resolve_host(host)?, self.base_port - 1).into())
+    }
+
     fn select_host(&self, plan: &ClusterPlan, node: usize) -> Option<&String> {
         let (hosts, index) = match SiteKind::classify(&plan.format_site(node)) {
             SiteKind::Hub => (&self.hub_hosts, node),

@@ -7,7 +7,10 @@ use kumo_log::{Hash, Keypair};
 use kumo_view::Application;
 use serde::{Deserialize, Serialize};
 
-use crate::names::{format_camp_name, format_device_name, format_hub_name, format_truck_name};
+use crate::names::{
+    format_camp_name, format_device_name, format_emulated_member_name, format_hub_name,
+    format_truck_name,
+};
 use crate::subnet::MAX_NODE_COUNT;
 
 /// The shape of a cluster. Nodes are indexed with the hubs first, then the devices.
@@ -19,6 +22,9 @@ pub struct ClusterPlan {
     pub camp_count: usize,
     /// The number of devices.
     pub device_count: usize,
+    /// The further members of each camp. They are enrolled, but have no process.
+    #[serde(default)]
+    pub emulated_members_per_camp: usize,
     /// The device indexes of each truck. A truck is a site of its own.
     pub trucks: Vec<Vec<usize>>,
     /// Whether the genesis record names only `hub-00`, so that the other hubs need enrolment.
@@ -76,6 +82,7 @@ impl ClusterPlan {
             confirmer_count,
             camp_count,
             device_count,
+            emulated_members_per_camp: 0,
             trucks: Vec::new(),
             has_single_founder: false,
             states_planned_count: true,
@@ -118,6 +125,24 @@ impl ClusterPlan {
 
     pub(super) fn derive_keypair(&self, node: usize) -> Keypair {
         Keypair::from_seed(self.derive_secret("key", &self.format_name(node)).0)
+    }
+
+    /// Returns the names and keys of the members of the camp with `camp_index` that have no process.
+    pub(crate) fn derive_emulated_members(&self, camp_index: usize) -> Vec<(String, Keypair)> {
+        let count = self.emulated_members_per_camp;
+        let derive_member = |index| {
+            let name = format_emulated_member_name(index);
+            let keypair = Keypair::from_seed(self.derive_secret("key", &name).0);
+            (name, keypair)
+        };
+        (camp_index * count..(camp_index + 1) * count)
+            .map(derive_member)
+            .collect()
+    }
+
+    /// Returns the token with which a benchmark controls the emulated links of its hosts.
+    pub(crate) fn derive_host_token(&self) -> String {
+        self.derive_secret("host token", "").to_string()
     }
 
     pub(super) fn derive_api_token(&self, node: usize) -> String {

@@ -12,7 +12,7 @@ use serde_json::{Value, json};
 use tokio::time::{sleep, timeout};
 
 use super::{Cluster, ClusterConfig};
-use crate::client::{NodeClient, Status, repeat_until};
+use crate::client::{NodeClient, Page, Status, repeat_until};
 use crate::tasks::{map_concurrently, run_with_timeout};
 
 /// Hosts are started by hand, so a cluster may take long to come together.
@@ -90,10 +90,14 @@ impl Cluster {
     /// Waits until the host of `hub-00` has made the last device a member. [`Cluster::start_hubs`] does that on this host.
     pub async fn wait_for_enrolment(&self) -> anyhow::Result<()> {
         let last_name = self.plan.format_name(self.nodes.len() - 1);
+        let mut cursor = last_name.clone().into_bytes();
+        // The page starts just before that name, since every host polls it, and a fleet may have thousands of members.
+        *cursor.last_mut().expect("a name is not empty") -= 1;
+        let path = format!("/v1/members?limit=1&after={}ff", hex::encode(cursor));
         let has_last =
-            |members: &Vec<Value>| members.iter().any(|member| member["name"] == last_name);
+            |page: &Page<Value>| page.items.iter().any(|member| member["name"] == last_name);
         if !self.nodes[0].is_local() {
-            repeat_until(|| self.get_client(0).list_items("/v1/members"), has_last).await?;
+            repeat_until(|| self.get_client(0).get_json(&path), has_last).await?;
         }
         Ok(())
     }
@@ -186,6 +190,12 @@ impl Cluster {
             .enrolled_device_count
             .load(Ordering::Relaxed)
             .min(devices.len());
+        if enrolled_count == 0 {
+            let members =
+                (0..self.plan.camp_count).flat_map(|camp| self.plan.derive_emulated_members(camp));
+            let members = members.map(|(name, keypair)| (name, keypair.public_key()));
+            self.enrol_writers(&Vec::from_iter(members)).await?;
+        }
         for chunk in devices[enrolled_count..].chunks(MAX_MEMBERS_PER_REQUEST) {
             let members = chunk
                 .iter()

@@ -24,6 +24,7 @@ pub use history::LogSummary;
 pub(crate) use history::format_replay_hash;
 use history::{HistoryChecker, HistoryItem};
 use model::Model;
+pub(crate) use saved::FingerprintsByLog;
 pub use saved::{SavedOperations, read_batch};
 
 use crate::client::{ClientError, ClientResult, Digest, MAX_PAGE_SIZE, NodeClient, repeat_until};

@@ -18,7 +18,7 @@ const MAX_BATCH_BYTES: usize = 4 << 20;
 /// Without a limit, writers get millions of entries ahead of the hubs. See `journal/testing/aging-benchmark.md`.
 const MAX_UNCONFIRMED_BATCHES: usize = 3;
 
-pub(super) type FingerprintsByLog = HashMap<LogId, Vec<Option<Fingerprint>>>;
+pub(crate) type FingerprintsByLog = HashMap<LogId, Vec<Option<Fingerprint>>>;
 
 /// The saved operations, as 8 bytes each. Clones share the record.
 #[derive(Clone, Default)]
@@ -209,6 +209,16 @@ impl SavedOperations {
         let copy = self.copy_record();
         copy.logs.lock().retain(|log, _| is_selected(log));
         copy
+    }
+
+    /// Empties the record, and returns its content.
+    pub(crate) fn take_fingerprints(&self) -> FingerprintsByLog {
+        std::mem::take(&mut self.logs.lock())
+    }
+
+    /// Adds the logs that another process has recorded.
+    pub(crate) fn add_fingerprints(&self, logs: FingerprintsByLog) {
+        self.logs.lock().extend(logs);
     }
 
     pub(super) fn copy_fingerprints(&self) -> FingerprintsByLog {

@@ -7,6 +7,7 @@ use rand_chacha::ChaCha8Rng;
 use rand_distr::Distribution;
 use rand_distr::weighted::WeightedAliasIndex;
 
+/// The number of sites, unless more camps return.
 pub(super) const SITE_COUNT: usize = 150;
 pub(super) const LOT_COUNT: usize = 3;
 const NOTE_PROBABILITY: f64 = 0.1;
@@ -145,15 +146,16 @@ pub(super) struct Catalog {
 impl Catalog {
     pub(super) fn new(
         seed: u64,
+        site_count: usize,
         item_count: usize,
         contested_count: usize,
         count_percent: u8,
     ) -> Catalog {
         let generator = &mut Stream::Catalog.create_generator(seed);
-        let (sites, items) = (Zipf::new(SITE_COUNT), Zipf::new(item_count));
+        let (sites, items) = (Zipf::new(site_count), Zipf::new(item_count));
         Catalog {
             count_percent,
-            site_names: (0..SITE_COUNT)
+            site_names: (0..site_count)
                 .map(|index| format!("site-{index:03}"))
                 .collect(),
             item_names: (0..item_count)

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use super::catalog::{Catalog, SITE_COUNT, Uuid, Zipf};
+use super::catalog::{Catalog, Uuid, Zipf};
 use super::rich::generate_code;
 
 const ITEMS_PER_SITE: usize = 300;
@@ -28,7 +28,7 @@ const REORDER_QUANTITY: u64 = 400;
 
 /// The number of products. A product is one item at one pair of sites.
 pub(super) fn count_products(catalog: &Catalog) -> usize {
-    SITE_COUNT / 2 * count_site_items(catalog)
+    catalog.site_names.len() / 2 * count_site_items(catalog)
 }
 
 fn count_site_items(catalog: &Catalog) -> usize {

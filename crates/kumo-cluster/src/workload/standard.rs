@@ -151,6 +151,10 @@ pub struct StandardWorkload {
 impl StandardWorkload {
     /// Resolves the defaults of `args` and builds the catalog.
     pub fn new(args: &WorkloadArgs) -> anyhow::Result<StandardWorkload> {
+        Self::with_site_count(args, SITE_COUNT)
+    }
+
+    fn with_site_count(args: &WorkloadArgs, site_count: usize) -> anyhow::Result<StandardWorkload> {
         let WorkloadArgs {
             seed,
             scale,
@@ -181,7 +185,13 @@ impl StandardWorkload {
         ensure!(item_count > 0, "--items is 0; expected at least 1");
         let contested_operations = (offline_count * backlog_length) as f64 * CONTESTED_FRACTION;
         let contested_count = (contested_operations / CONTENDERS_PER_KEY / 2.0) as usize + 1;
-        let mut catalog = Catalog::new(seed, item_count, contested_count, args.count_percent);
+        let mut catalog = Catalog::new(
+            seed,
+            site_count,
+            item_count,
+            contested_count,
+            args.count_percent,
+        );
         let is_rich = args.data == DataKind::Rich;
         Ok(StandardWorkload {
             data: args.data,
@@ -277,7 +287,7 @@ impl StandardWorkload {
             ),
             _ => (
                 Vec::new(),
-                SITE_COUNT * self.catalog.item_names.len() * LOT_COUNT,
+                self.catalog.site_names.len() * self.catalog.item_names.len() * LOT_COUNT,
             ),
         };
         let contested_count = self.catalog.scarce_lots.len();

@@ -8,6 +8,7 @@ use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use tokio::time::{interval, timeout};
 
 use super::Benchmark;
+use super::links::LinkState;
 use super::observer::Observer;
 use super::recording::{CampRecord, NodeRecord, ProbeRecord, Recording};
 use super::report::TimelineRow;
@@ -20,6 +21,8 @@ use crate::bench::{reset_peak_memory, wait_until_idle};
 use crate::names::{format_camp_name, parse_camp_index};
 use crate::output::print_step;
 
+/// Every host has the request before its time.
+const HOST_HEAL_DELAY_SECONDS: f64 = 1.0;
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
 const RECONCILED_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -55,6 +58,9 @@ impl Benchmark {
         recording.is_idle = matches!(result, Ok(true));
         recording.error = result.err().map(|error| format!("{error:#}"));
         recording.add_profiles(profiler.take_samples());
+        if let Some(hosts) = &self.hosts {
+            recording.add_profiles(hosts.take_report().await.profiles);
+        }
         for (node, lengths) in (recording.nodes.iter_mut()).zip(recorder.finish()?.into_nodes()) {
             let convert = |(length, time)| (length, convert_to_unix_time(time));
             node.confirmed_lengths = lengths.into_iter().map(convert).collect();
@@ -93,15 +99,20 @@ impl Benchmark {
             initial_length: setup.status.confirmed_length,
             initial_checkpoint_count: setup.status.checkpoint_count,
             entries_per_signature: self.args.entries_per_signature,
-            is_heal_time_estimated: !self.is_local(),
+            is_heal_time_estimated: !self.controls_links(),
+            emulated_member_count: self.cluster.get_plan().emulated_members_per_camp
+                * self.args.camps,
+            has_host_emulators: self.hosts.is_some(),
             ..Recording::default()
         }
     }
 
     async fn heal_links(&self, observer: &Observer) -> anyhow::Result<()> {
         let mut heal_time = read_unix_time();
-        if self.is_local() {
-            self.cluster.get_emulator().set_partition(&[]);
+        if self.controls_links() {
+            heal_time += self.hosts.as_ref().map_or(0.0, |_| HOST_HEAL_DELAY_SECONDS);
+            self.set_link_state(LinkState::Healed { time: heal_time })
+                .await?;
         } else {
             print_step("heal the camps' links now, and note the Unix time");
             let find_link = |recording: &Recording| recording.find_hub_time(|x| x.has_uplink);

@@ -1,6 +1,8 @@
 //! `kumo bench return`: many camps return at once after an outage, and every peer confirms their backlogs.
 
 mod fault;
+mod hosts;
+mod links;
 mod measure;
 mod observer;
 mod recording;
@@ -15,6 +17,8 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 
 use self::fault::FaultArgs;
+use self::hosts::Hosts;
+use self::links::LinkState;
 use self::recording::Recording;
 use self::report::ReturnReport;
 use super::merge::SimulatedClocks;
@@ -24,7 +28,8 @@ use crate::emulator::{LinkArgs, LinkProfile};
 use crate::launcher::{Cluster, ClusterConfig, ClusterPlan, HostArgs, Placement, ProgramArgs};
 use crate::output::{print_result, print_step};
 use crate::records::{append_record, read_records};
-use crate::tasks::run_command;
+use crate::subnet::MAX_NODE_COUNT;
+use crate::tasks::{run_command, run_until_signal};
 use crate::verify::{SavedOperations, compare_digests, verify_restored_history};
 use crate::workload::{CampLayout, DataKind, StandardWorkload, WorkloadArgs};
 
@@ -43,6 +48,9 @@ pub struct ReturnArgs {
     /// Number of devices, which must be a multiple of --camps [default: 8 per camp].
     #[arg(long)]
     devices: Option<usize>,
+    /// Number of members in the camps, a multiple of --camps. Those beyond --devices have a key and a backlog, but no process [default: --devices].
+    #[arg(long)]
+    members: Option<usize>,
     /// Only this many camps are cut off and return. The others stay connected [default: all].
     #[arg(long)]
     returning_camps: Option<usize>,
@@ -93,6 +101,12 @@ pub struct ReturnArgs {
     /// A new directory for the nodes' data and logs, which is kept [default: a temporary one].
     #[arg(long)]
     directory: Option<PathBuf>,
+    /// Across hosts: each host emulates the uplinks of its camps, and signs their backlogs. Start the hosts with --host.
+    #[arg(long, requires = "hub_hosts")]
+    emulate_uplinks: bool,
+    /// Runs this host's nodes until SIGINT or SIGTERM, for the benchmark that has the same other options.
+    #[arg(long, requires = "emulate_uplinks", conflicts_with = "recording")]
+    host: Option<String>,
     #[command(flatten)]
     hosts: HostArgs,
     #[command(flatten)]
@@ -122,11 +136,17 @@ struct Benchmark {
     saved: SavedOperations,
     /// The nodes of each camp that returns.
     camps: Vec<Range<usize>>,
+    /// Set in the benchmark's own process, with `--emulate-uplinks`.
+    hosts: Option<Hosts>,
 }
 
 impl ReturnArgs {
     pub(super) fn run(self, is_json: bool) -> anyhow::Result<()> {
         self.links.enter_namespace()?;
+        if let Some(host) = self.host.clone() {
+            let serve = async { Benchmark::create(self)?.serve_host(&host, is_json).await };
+            return run_until_signal(serve).map(drop);
+        }
         let recording = run_command(async { Benchmark::create(self)?.run().await })?;
         print_report(&recording, is_json)
     }
@@ -177,8 +197,20 @@ impl Benchmark {
             hub_core_count < core_count,
             "--hub-cores is {hub_core_count}; expected less than the {core_count} available cores"
         );
-        let camp_size = device_count / camp_count;
-        let layout = CampLayout::new(args.seed, returning_count, camp_size, operation_count);
+        let member_count = args.members.unwrap_or(device_count);
+        ensure!(
+            (device_count..=MAX_NODE_COUNT).contains(&member_count)
+                && member_count.is_multiple_of(camp_count),
+            "--members is {member_count}; expected a multiple of --camps from {device_count} to {MAX_NODE_COUNT}"
+        );
+        let (camp_size, members_per_camp) = (device_count / camp_count, member_count / camp_count);
+        plan.emulated_members_per_camp = members_per_camp - camp_size;
+        let layout = CampLayout::new(
+            args.seed,
+            returning_count,
+            members_per_camp,
+            operation_count,
+        );
         let layout = Arc::new(layout);
         let workload_args = WorkloadArgs {
             data: args.data,
@@ -193,8 +225,19 @@ impl Benchmark {
         let mut placement = Placement::Local;
         if !args.hosts.hub_hosts.is_empty() {
             plan.secret = args.hosts.secret.clone().unwrap_or_default();
-            placement = Placement::Trucks(args.hosts.clone());
+            let hosts = args.hosts.clone();
+            placement = match args.host.clone() {
+                None => Placement::Trucks(hosts),
+                Some(own_host) if hosts.hub_hosts.contains(&own_host) => {
+                    Placement::Host { hosts, own_host }
+                }
+                Some(own_host) => Placement::Camps { hosts, own_host },
+            };
         }
+        let timeout = Duration::from_secs(args.timeout_seconds.into());
+        let hosts = (args.emulate_uplinks && args.host.is_none())
+            .then(|| Hosts::new(&args.hosts, &plan, timeout));
+        let hosts = hosts.transpose()?;
         let profile = args.links.build_profile();
         let config = ClusterConfig {
             directory: args.directory.clone(),
@@ -209,6 +252,7 @@ impl Benchmark {
             camps: camps.take(returning_count).collect(),
             clocks: SimulatedClocks::new(&cluster),
             saved: SavedOperations::new(args.keys),
+            hosts,
             args,
             profile,
             cluster,
@@ -217,9 +261,8 @@ impl Benchmark {
         })
     }
 
-    /// Whether this process runs the nodes and emulates their links.
-    fn is_local(&self) -> bool {
-        self.cluster.get_nodes()[0].is_local()
+    fn has_local_devices(&self) -> bool {
+        (self.cluster.list_devices()).any(|node| self.cluster.get_nodes()[node].is_local())
     }
 
     async fn run_stage<T>(
@@ -234,6 +277,13 @@ impl Benchmark {
 
     /// A failure after the heal is in the result's `error`.
     async fn run(&self) -> anyhow::Result<Recording> {
+        tokio::select! {
+            result = self.run_steps() => result,
+            Some(never) = async { Some(self.hosts.as_ref()?.poll_reports().await) } => match never {},
+        }
+    }
+
+    async fn run_steps(&self) -> anyhow::Result<Recording> {
         // An unusable path fails before the setup, which takes minutes.
         self.write_recording(None)?;
         let setup = self.run_stage("the setup", self.run_setup()).await?;
@@ -243,20 +293,26 @@ impl Benchmark {
             let verify = self.verify_nodes(&mut recording);
             let result = self.run_stage("the verification", verify).await;
             recording.error = result.err().map(|error| format!("{error:#}"));
-            self.write_recording(Some(&recording))?;
         }
+        if let Some(hosts) = &self.hosts {
+            recording.error = recording.error.or(hosts.take_report().await.logged_error);
+        }
+        self.write_recording(Some(&recording))?;
         print_step("the run has ended");
         Ok(recording)
     }
 
     async fn verify_nodes(&self, recording: &mut Recording) -> anyhow::Result<()> {
         let cluster = &self.cluster;
-        cluster.get_emulator().set_partition(&[]);
-        cluster.get_emulator().set_shaping(false);
+        self.set_link_state(LinkState::Unshaped).await?;
         print_step("comparing the digests of all nodes, which must all be running");
         cluster.start_nodes(cluster.list_hubs()).await?;
         let digest = compare_digests(cluster).await?;
         recording.has_compared_digests = true;
+        if let Some(hosts) = &self.hosts {
+            // This is the last chance to learn of an error in a device's log.
+            hosts.take_report().await;
+        }
         print_step("the digests are equal; the devices may stop");
         if !self.args.digests_only {
             cluster.stop_nodes(cluster.list_devices());

@@ -15,8 +15,9 @@ use crate::client::{Checkpoint, ClientError, NodeClient, Page, Status};
 use crate::launcher::Cluster;
 
 const HUB_INTERVAL: Duration = Duration::from_millis(250);
-/// For a device that is linked to a hub.
+/// For a device that is linked to a hub. It is longer if the relays would answer more than [`MAX_RELAY_REQUEST_RATE`] requests per second.
 const RELAY_INTERVAL: Duration = Duration::from_millis(500);
+const MAX_RELAY_REQUEST_RATE: u32 = 1_000;
 const DEVICE_INTERVAL: Duration = Duration::from_secs(2);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// After this long, another hub is asked for the checkpoints.
@@ -42,6 +43,8 @@ impl Observer {
         };
         let hubs = select_names(&|camp| camp.is_none());
         let returning_devices = select_names(&|camp| camp.is_some_and(is_returning));
+        let relay_interval = RELAY_INTERVAL
+            .max(Duration::from_secs(recording.camps.len() as u64) / MAX_RELAY_REQUEST_RATE);
         let (recording, mut tasks) = (Arc::new(Mutex::new(recording)), JoinSet::new());
         let statuses = cluster.fetch_statuses(cluster.list_nodes()).await?;
         for (node, previous) in statuses.into_iter().enumerate() {
@@ -51,6 +54,7 @@ impl Observer {
                 client: cluster.get_client(node).clone(),
                 node,
                 is_hub,
+                relay_interval,
                 uplink_peers: Arc::clone(if is_hub { &returning_devices } else { &hubs }),
                 previous: previous.clone(),
             };
@@ -101,6 +105,7 @@ struct StatusSampler {
     client: NodeClient,
     node: usize,
     is_hub: bool,
+    relay_interval: Duration,
     /// The names of the nodes across a camp's uplink.
     uplink_peers: Arc<HashSet<String>>,
     previous: Status,
@@ -111,7 +116,7 @@ impl StatusSampler {
         loop {
             let interval = match (self.is_hub, self.has_uplink(&self.previous)) {
                 (true, _) => HUB_INTERVAL,
-                (_, true) => RELAY_INTERVAL,
+                (_, true) => self.relay_interval,
                 _ => DEVICE_INTERVAL,
             };
             sleep(interval.mul_f64(rand::random_range(0.5..1.5))).await;

@@ -88,6 +88,12 @@ pub(super) struct Recording {
     pub nodes: Vec<NodeRecord>,
     pub camps: Vec<CampRecord>,
     pub entries_per_signature: u8,
+    /// The members that have a backlog, and no process.
+    #[serde(default)]
+    pub emulated_member_count: usize,
+    /// Whether the camps' hosts emulated the uplinks, while the hubs used the real network.
+    #[serde(default)]
+    pub has_host_emulators: bool,
     /// The bytes per second that a hub sends to all others.
     pub hub_rate: Option<f64>,
     /// The confirmed length before the heal.

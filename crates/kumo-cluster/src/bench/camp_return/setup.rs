@@ -7,17 +7,20 @@ use std::time::Duration;
 use anyhow::ensure;
 use bytes::Bytes;
 use kumo_log::LogId;
+use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::sleep;
 
 use super::Benchmark;
-use crate::bench::crew::{Crew, Departure, GroupClock, SETUP_AGE_SECONDS, Turns};
-use crate::bench::{shape_links, sync_disk, wait_until_idle};
+use super::links::LinkState;
+use crate::bench::crew::{Crew, Departure, DepartureView, GroupClock, SETUP_AGE_SECONDS, Turns};
+use crate::bench::{sync_disk, wait_until_idle};
 use crate::client::{NodeClient, Status};
+use crate::names::format_device_name;
 use crate::output::print_step;
 use crate::tasks::map_concurrently;
-use crate::verify::{SavedOperations, Verification};
+use crate::verify::SavedOperations;
 use crate::workload::{OFFLINE_DAYS, Workload};
 
 /// The requests for the status of a thousand devices must not load the machine.
@@ -36,8 +39,9 @@ pub(super) struct Setup {
 }
 
 /// The signed backlog of one camp.
-#[derive(Default)]
-struct Backlog {
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Backlog {
+    camp_index: usize,
     log_lengths: HashMap<LogId, u64>,
     /// The simulated time of its last write.
     end_seconds: f64,
@@ -53,15 +57,29 @@ impl Benchmark {
             replayed.replay_history(cluster),
             self.connect_devices(&mut departure)
         )?;
-        let sides = Vec::from_iter(self.camps.iter().cloned().map(Vec::from_iter));
-        if self.is_local() {
-            cluster.get_emulator().set_partition(&sides);
-            // No connection survives days offline, so the merge must pay for new handshakes.
-            cluster.get_emulator().disconnect_partitioned();
-        } else {
+        let view = DepartureView {
+            departure,
+            replay: verification.replay,
+            periods: verification.periods,
+        };
+        if !self.controls_links() {
             print_step("cut the returning camps off now, from the hubs and from each other");
         }
-        let backlogs = self.write_backlogs(departure, verification).await?;
+        self.set_link_state(LinkState::Cut).await?;
+        print_step(format_args!("signing {} operations", self.args.operations));
+        let mut backlogs = match &self.hosts {
+            Some(hosts) => hosts.write_backlogs(view, &self.saved).await?,
+            None => self.write_local_backlogs(view).await?,
+        };
+        backlogs.sort_by_key(|backlog| backlog.camp_index);
+        let operation_count: u64 = backlogs.iter().flat_map(|x| x.log_lengths.values()).sum();
+        ensure!(
+            backlogs.len() == self.camps.len()
+                && operation_count == u64::from(self.args.operations),
+            "{} camps have written {operation_count} operations; start the hosts with the same options",
+            backlogs.len()
+        );
+        print_step("every device has the backlog of its camp");
         let end_seconds = backlogs.iter().map(|backlog| backlog.end_seconds);
         (self.clocks)
             .advance_nodes(
@@ -70,17 +88,7 @@ impl Benchmark {
                 end_seconds.fold(0.0, f64::max),
             )
             .await?;
-        if self.is_local() {
-            let live_devices = self.camps[self.camps.len() - 1].end..cluster.list_devices().end;
-            cluster.wait_until_disconnected().await?;
-            shape_links(
-                cluster,
-                &sides,
-                &Vec::from_iter(live_devices),
-                &self.profile,
-            )
-            .await?;
-        }
+        self.set_link_state(LinkState::Shaped).await?;
         print_step("waiting until every node is idle");
         wait_until_idle(cluster, cluster.list_nodes().collect(), IDLE_TIMEOUT).await?;
         sync_disk(cluster).await?;
@@ -136,39 +144,47 @@ impl Benchmark {
             .await
     }
 
-    /// Signs the backlog of each camp, and has the camp import it once it is cut off.
-    async fn write_backlogs(
+    /// Signs the backlog of each camp, and has the camp import it once it is cut off. A host does that for its own camps.
+    pub(super) async fn write_local_backlogs(
         &self,
-        departure: Departure,
-        verification: Verification,
+        view: DepartureView,
     ) -> anyhow::Result<Vec<Backlog>> {
-        print_step(format_args!("signing {} operations", self.args.operations));
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
         let (permits, length) = (
             Arc::new(Semaphore::new(core_count)),
-            departure.digest.length,
+            view.departure.digest.length,
         );
-        let view = Arc::new((departure, verification));
+        let view = Arc::new(view);
         let write_backlog = |index: usize| {
             let (cluster, workload) = (self.cluster.clone(), self.workload.clone());
             let (view, saved, permits) = (view.clone(), self.saved.clone(), permits.clone());
             let nodes = Vec::from_iter(self.camps[index].clone());
             let clients = nodes.iter().map(|&node| cluster.get_client(node).clone());
             let clients = Vec::from_iter(clients);
-            let names = Vec::from_iter(clients.iter().map(|client| client.get_name().to_owned()));
             let operation_count = self.layout.count_camp_operations(index);
             let interval = f64::from(OFFLINE_DAYS) * 86_400.0 / operation_count.max(1) as f64;
             let entries_per_signature = self.args.entries_per_signature.into();
             let (sender, bundles) = mpsc::unbounded_channel();
             let sign = move || {
-                let streams = names.iter().map(|name| workload.open_device(name));
+                let members = cluster.get_plan().derive_emulated_members(index);
+                let member_count = nodes.len() + members.len();
+                // The workload numbers all members as devices.
+                let streams = (index * member_count..(index + 1) * member_count)
+                    .map(|member| workload.open_device(&format_device_name(member)));
                 let streams = streams.collect::<Result<Vec<_>, _>>()?;
                 let mut turns = Turns::new(streams.into_iter(), kumo_log::TIMESTAMP_UNIT_MS)?;
                 turns.entries_per_signature = entries_per_signature;
                 sign_backlog(
-                    Crew::new(&cluster, &nodes, &view.0, &view.1)?,
+                    Crew::with_emulated_members(
+                        &cluster,
+                        &nodes,
+                        members,
+                        &view.departure,
+                        &view.replay,
+                        &view.periods,
+                    )?,
                     turns,
-                    GroupClock::new(&view.0, interval, index as u64),
+                    GroupClock::new(&view.departure, interval, index as u64),
                     &saved,
                     &sender,
                 )
@@ -180,16 +196,19 @@ impl Benchmark {
                 };
                 let import = import_backlog(&clients, bundles, length + operation_count as u64);
                 let (backlog, ()) = tokio::try_join!(sign, import)?;
-                Ok((index, backlog))
+                Ok(Backlog {
+                    camp_index: index,
+                    ..backlog
+                })
             }
         };
         // The largest backlogs take longest, so they start first.
-        let mut indexes = Vec::from_iter(0..self.camps.len());
+        let is_own = |&index: &usize| {
+            self.args.host.is_none() || self.cluster.get_nodes()[self.camps[index].start].is_local()
+        };
+        let mut indexes = Vec::from_iter((0..self.camps.len()).filter(is_own));
         indexes.sort_by_key(|&index| std::cmp::Reverse(self.layout.count_camp_operations(index)));
-        let mut backlogs = map_concurrently(indexes, usize::MAX, write_backlog).await?;
-        backlogs.sort_by_key(|(index, _)| *index);
-        print_step("every device has the backlog of its camp");
-        Ok(backlogs.into_iter().map(|(_, backlog)| backlog).collect())
+        map_concurrently(indexes, usize::MAX, write_backlog).await
     }
 }
 
@@ -233,7 +252,15 @@ async fn import_backlog(
     while let Some(bundle) = bundles.recv().await {
         clients[0].import_bundle(bundle).await?;
     }
-    wait_for_statuses(clients, |status| status.length >= length).await
+    wait_for_statuses(clients, |status| status.length >= length).await?;
+    let status = clients[0].get_status().await?;
+    ensure!(
+        status.length == length,
+        "{} has {} entries; expected {length}, since the camps must be cut off from each other",
+        clients[0].get_name(),
+        status.length
+    );
+    Ok(())
 }
 
 async fn wait_for_statuses(

@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use reqwest::Method;
 use serde_json::{Value, json};
 
+use crate::bench::crew::build_confirmed_clock;
 use crate::client::NodeClient;
 use crate::launcher::Cluster;
 
@@ -147,15 +148,7 @@ impl SimulatedClocks {
             if sample
                 .is_some_and(|sample| sample.local_ms.abs_diff(sample.hub.time_ms) < MAX_STEP_MS)
             {
-                return Ok(ClockState {
-                    reading,
-                    sample,
-                    is_confirmed: true,
-                    correction_ms: 0,
-                    min_hub_time_ms: None,
-                    steps: Default::default(),
-                    majority_sample: None,
-                });
+                return Ok(build_confirmed_clock(reading, sample));
             }
             tokio::time::sleep(SAMPLE_POLL_INTERVAL).await;
         }

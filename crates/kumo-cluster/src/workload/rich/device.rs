@@ -8,7 +8,7 @@ use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 
 use super::{Languages, generate_code, select};
-use crate::workload::catalog::{Catalog, SITE_COUNT, Uuid, Zipf};
+use crate::workload::catalog::{Catalog, Uuid, Zipf};
 use crate::workload::device::remove_random;
 
 const OWN_SITE_COUNT: usize = 4;
@@ -66,7 +66,12 @@ impl RichOperations {
             operators: (0..operator_count)
                 .map(|_| format!("{} {}", sample_name(), sample_name()))
                 .collect(),
-            sites: rand::seq::index::sample(&mut generator, SITE_COUNT, OWN_SITE_COUNT).into_vec(),
+            sites: rand::seq::index::sample(
+                &mut generator,
+                catalog.site_names.len(),
+                OWN_SITE_COUNT,
+            )
+            .into_vec(),
             items: (0..OWN_ITEM_COUNT)
                 .map(|_| catalog.items.sample(&mut generator))
                 .collect(),

@@ -40,7 +40,7 @@ impl CampLayout {
         // The opening stock is largest at the first sites, so those have the largest backlogs.
         let mut camps = Vec::from_iter((0..camp_count).map(|rank| {
             let count = operation_count as f64 * compute_weight(rank) / weight_sum;
-            (rank % SITE_COUNT, count as usize)
+            (rank, count as usize)
         }));
         camps[0].1 += operation_count - camps.iter().map(|(_, count)| count).sum::<usize>();
         camps.shuffle(&mut Stream::Scenario.create_generator(seed));
@@ -71,6 +71,7 @@ impl StandardWorkload {
     /// The backlogs of `layout`. Of `args`, it uses the kind of data, the seed, the items and the share of counts.
     pub fn for_camps(args: &WorkloadArgs, layout: Arc<CampLayout>) -> anyhow::Result<Self> {
         let operation_count = layout.camps.iter().map(|(_, count)| count).sum();
+        let site_count = SITE_COUNT.max(layout.camps.len());
         let device_count = layout.camps.len() * layout.devices_per_camp;
         let args = WorkloadArgs {
             data: args.data,
@@ -82,14 +83,15 @@ impl StandardWorkload {
         };
         Ok(Self {
             camps: Some(layout),
-            ..Self::new(&args)?
+            ..Self::with_site_count(&args, site_count)?
         })
     }
 }
 
 /// Returns a copy of `catalog` that mostly draws `home_site`, and otherwise any site with equal probability.
 pub(super) fn prefer_site(catalog: &Catalog, home_site: usize) -> Arc<Catalog> {
-    let mut weights = vec![(1.0 - HOME_SITE_PROBABILITY) / (SITE_COUNT - 1) as f64; SITE_COUNT];
+    let site_count = catalog.site_names.len();
+    let mut weights = vec![(1.0 - HOME_SITE_PROBABILITY) / (site_count - 1) as f64; site_count];
     weights[home_site] = HOME_SITE_PROBABILITY;
     Arc::new(Catalog {
         sites: Zipf::from_weights(weights),

@@ -83,6 +83,8 @@ struct LastCamp {
 pub(super) struct ReturnReport {
     hub_count: usize,
     device_count: usize,
+    emulated_member_count: usize,
+    has_host_emulators: bool,
     returning_camp_count: usize,
     operations: u64,
     smallest_backlog: u64,
@@ -184,6 +186,8 @@ impl ReturnReport {
         Self {
             hub_count: recording.list_hubs().count(),
             device_count: devices().count(),
+            emulated_member_count: recording.emulated_member_count,
+            has_host_emulators: recording.has_host_emulators,
             returning_camp_count: backlogs().count(),
             operations: recording.count_operations(),
             smallest_backlog: backlogs().min().unwrap_or(0),

@@ -200,6 +200,19 @@ impl fmt::Display for ReturnReport {
             self.confirmed_operations,
             self.operations
         )?;
+        if self.emulated_member_count > 0 {
+            let count = self.emulated_member_count;
+            writeln!(
+                formatter,
+                "{count} further members have a signed log, but no process, view or fresh write."
+            )?;
+        }
+        if self.has_host_emulators {
+            writeln!(
+                formatter,
+                "The camps' hosts emulated the uplinks. The links between hubs were not emulated."
+            )?;
+        }
         if self.is_heal_time_estimated {
             writeln!(
                 formatter,
