@@ -21,6 +21,33 @@ macro_rules! embed_file {
     };
 }
 
+/// Joins the translation files of a language into one JSON object, with a member for each area.
+macro_rules! embed_messages {
+    ($language:literal) => {
+        embed_messages!($language:
+            "common",
+            "fleet",
+            "shell",
+        )
+    };
+    ($language:literal: $($area:literal,)*) => {
+        (
+            concat!("/console/locales/", $language, ".json"),
+            "application/json",
+            concat!(
+                "{",
+                $(
+                    "\"", $area, "\":",
+                    include_str!(concat!("../console/static/locales/", $language, "/", $area, ".json")),
+                    ",",
+                )*
+                // JSON has no trailing comma.
+                "\"\":{}}"
+            ),
+        )
+    };
+}
+
 const FILES: &[(&str, &str, &str)] = &[
     embed_file!("/", "index.html", "text/html"),
     embed_file!("style.css", "text/css"),
@@ -29,6 +56,9 @@ const FILES: &[(&str, &str, &str)] = &[
         "text/css; charset=utf-8",
         kumo_documents::waybill::STYLE,
     ),
+    embed_messages!("ar"),
+    embed_messages!("en"),
+    embed_messages!("fr"),
     embed_file!("accepting.js", "text/javascript"),
     embed_file!("alert.js", "text/javascript"),
     embed_file!("api.js", "text/javascript"),
@@ -47,6 +77,7 @@ const FILES: &[(&str, &str, &str)] = &[
     embed_file!("fleet.js", "text/javascript"),
     embed_file!("header.js", "text/javascript"),
     embed_file!("history.js", "text/javascript"),
+    embed_file!("i18n.js", "text/javascript"),
     embed_file!("invitations.js", "text/javascript"),
     embed_file!("lots.js", "text/javascript"),
     embed_file!("main.js", "text/javascript"),

@@ -1,5 +1,7 @@
 // Builds elements. Text is only ever inserted as text, since any writer can choose it.
 
+import { formatMessage, formatNumber } from "./i18n.js";
+
 /** @typedef {Node | string} Child */
 
 /**
@@ -51,14 +53,19 @@ export function addDetail(content, detail) {
   return createElement("div", {}, content, detail ? createElement("small", {}, detail) : "");
 }
 
+/** A name or code that a user has chosen, isolated from the direction of the text around it. @param {string} name */
+export function createName(name) {
+  return name && createElement("bdi", {}, name);
+}
+
 /** @param {Child[]} buttons */
 export function createActions(...buttons) {
   return createElement("div", { className: "actions" }, ...buttons);
 }
 
-/** @param {string} kind confirmed, tentative, guaranteed or rejected */
+/** @param {string} kind confirmed, decided, tentative, guaranteed or rejected */
 export function createBadge(kind) {
-  return createElement("span", { className: `badge ${kind}` }, kind);
+  return createElement("span", { className: `badge ${kind}` }, formatMessage(`common:state.${kind}`));
 }
 
 /** A badge for a figure that needs a person's attention. @param {string} text */
@@ -73,8 +80,11 @@ export function createRowBadge({ latest, confirmed }) {
 
 /** A quantity with its badge, and its confirmed value if that differs. @param {number} value @param {number} confirmedValue */
 export function createFigure(value, confirmedValue, kind = value === confirmedValue ? "confirmed" : "tentative") {
-  const note = kind === "tentative" ? createElement("small", {}, `${confirmedValue.toLocaleString()} confirmed`) : "";
-  return createElement("span", { className: "figure" }, `${value.toLocaleString()} `, createBadge(kind), note);
+  const note =
+    kind === "tentative"
+      ? createElement("small", {}, formatMessage("common:confirmedConfirmedValue", { confirmedValue }))
+      : "";
+  return createElement("span", { className: "figure" }, `${formatNumber(value)} `, createBadge(kind), note);
 }
 
 /**

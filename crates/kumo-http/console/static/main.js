@@ -10,6 +10,7 @@ import { createActions, createButton, createElement, getElement, readForm, setKe
 import { renderFleet } from "./fleet.js";
 import { showPageFailure, showStatus, showStatusFailure } from "./header.js";
 import { renderHistory } from "./history.js";
+import { applyLanguage, formatMessage, formatNumber } from "./i18n.js";
 import { renderLots } from "./lots.js";
 import { isKnownName, listOwnSites, refreshNames, suggestNames, trimName } from "./names.js";
 import { renderHandoffs, renderLosses, renderRecounts, renderReservations, renderStock, renderTasks } from "./pages.js";
@@ -21,6 +22,7 @@ import { reportUnseenResults, reportUnsentWrites } from "./results.js";
 import { renderShipments } from "./shipments.js";
 import { getAccounts, refreshAccounts } from "./signin.js";
 import { renderStocktake } from "./stocktake.js";
+import { isolateName } from "./text.js";
 import { setWriteListener, showAttempts } from "./writes.js";
 
 const POLL_INTERVAL_MS = 1000;
@@ -31,27 +33,81 @@ const FLEET_REFRESH_INTERVAL_MS = 2500;
 const REPORT_REFRESH_INTERVAL_MS = 10_000;
 const PAGE_ROW_COUNT = 50;
 const PAGES = [
-  { name: "stock", label: "Stock", render: renderStock, searchLabel: "Item" },
-  { name: "waybills", label: "Waybills", render: renderShipments, searchLabel: "Item or waybill" },
-  { name: "stocktake", label: "Stocktake", render: renderStocktake, searchLabel: null },
-  { name: "lots", label: "Lots", render: renderLots, searchLabel: "Item" },
-  { name: "reservations", label: "Reservations", render: renderReservations, searchLabel: "Item or holder" },
-  { name: "handoffs", label: "Handoffs", render: renderHandoffs, searchLabel: "Item or waybill" },
-  { name: "tasks", label: "Tasks", render: renderTasks, searchLabel: "Title or owner" },
+  {
+    name: "stock",
+    label: formatMessage("shell:stock"),
+    render: renderStock,
+    searchLabel: formatMessage("common:item"),
+  },
+  {
+    name: "waybills",
+    label: formatMessage("shell:waybills"),
+    render: renderShipments,
+    searchLabel: formatMessage("shell:itemOrWaybill"),
+  },
+  { name: "stocktake", label: formatMessage("shell:stocktake"), render: renderStocktake, searchLabel: null },
+  { name: "lots", label: formatMessage("shell:lots"), render: renderLots, searchLabel: formatMessage("common:item") },
+  {
+    name: "reservations",
+    label: formatMessage("shell:reservations"),
+    render: renderReservations,
+    searchLabel: formatMessage("shell:itemOrHolder"),
+  },
+  {
+    name: "handoffs",
+    label: formatMessage("shell:handoffs"),
+    render: renderHandoffs,
+    searchLabel: formatMessage("shell:itemOrWaybill"),
+  },
+  {
+    name: "tasks",
+    label: formatMessage("shell:tasks"),
+    render: renderTasks,
+    searchLabel: formatMessage("shell:titleOrOwner"),
+  },
   {
     name: "conflicts",
-    label: "Conflicts",
+    label: formatMessage("shell:conflicts"),
     render: renderConflicts,
-    searchLabel: "Item, title or device",
+    searchLabel: formatMessage("shell:itemTitleOrDevice"),
     showsAllSites: true,
   },
-  { name: "recounts", label: "Recounts", render: renderRecounts, searchLabel: "Item" },
-  { name: "losses", label: "Losses", render: renderLosses, searchLabel: "Item", showsAllSites: true },
-  { name: "reports", label: "Reports", render: renderReport, searchLabel: null },
-  { name: "catalogue", label: "Catalogue", render: renderCatalogue, searchLabel: "Item", hidesSite: true },
-  { name: "history", label: "History", render: renderHistory, searchLabel: "Device", hidesSite: true },
-  { name: "fleet", label: "Fleet", render: renderFleet, searchLabel: "Name or role", showsAllSites: true },
-  { name: "people", label: "People", render: renderPeople, searchLabel: null, hidesSite: true },
+  {
+    name: "recounts",
+    label: formatMessage("shell:recounts"),
+    render: renderRecounts,
+    searchLabel: formatMessage("common:item"),
+  },
+  {
+    name: "losses",
+    label: formatMessage("shell:losses"),
+    render: renderLosses,
+    searchLabel: formatMessage("common:item"),
+    showsAllSites: true,
+  },
+  { name: "reports", label: formatMessage("shell:reports"), render: renderReport, searchLabel: null },
+  {
+    name: "catalogue",
+    label: formatMessage("shell:catalogue"),
+    render: renderCatalogue,
+    searchLabel: formatMessage("common:item"),
+    hidesSite: true,
+  },
+  {
+    name: "history",
+    label: formatMessage("shell:history"),
+    render: renderHistory,
+    searchLabel: formatMessage("common:device"),
+    hidesSite: true,
+  },
+  {
+    name: "fleet",
+    label: formatMessage("shell:fleet"),
+    render: renderFleet,
+    searchLabel: formatMessage("shell:nameOrRole"),
+    showsAllSites: true,
+  },
+  { name: "people", label: formatMessage("shell:people"), render: renderPeople, searchLabel: null, hidesSite: true },
 ];
 
 /** The `after` cursors of the list's pages, from the second one to the selected one. @type {string[]} */
@@ -120,14 +176,14 @@ function createPagingButton(label, selectedCursors) {
 /** The buttons for adjacent pages, and for sites that are similar to an unknown one. @param {string} site @param {string | null} next */
 function createListNavigation(site, next) {
   const createSiteButton = (/** @type {string} */ name) =>
-    createButton(`Show site “${name}”`, () => {
+    createButton(formatMessage("shell:showSite", { name: isolateName(name) }), () => {
       getFilterInput("site").value = name;
       isSiteSelected = true;
       suspendButtons(getElement("page"), selectRows([]));
     });
   const actions = createActions(
-    cursors.length > 0 ? createPagingButton("Previous page", cursors.slice(0, -1)) : "",
-    next === null ? "" : createPagingButton("Next page", [...cursors, next]),
+    cursors.length > 0 ? createPagingButton(formatMessage("shell:previousPage"), cursors.slice(0, -1)) : "",
+    next === null ? "" : createPagingButton(formatMessage("shell:nextPage"), [...cursors, next]),
     ...(isKnownName("site", site) ? [] : suggestNames("site", site).map(createSiteButton)),
   );
   return setKey(actions, "navigation");
@@ -136,7 +192,7 @@ function createListNavigation(site, next) {
 /** Returns the suffix of a tab's label for the list `path`. @param {string} path */
 async function describeRowCount(path, query = {}) {
   const { items, next } = await getJson(path, { ...query, limit: 99 });
-  return items.length > 0 ? ` (${items.length}${next ? "+" : ""})` : "";
+  return items.length > 0 ? ` (${formatNumber(items.length)}${next ? "+" : ""})` : "";
 }
 
 /** @param {string} selectedName */
@@ -206,7 +262,8 @@ const refreshPage = serializeCalls(async () => {
       };
       for (const [name, isVisible] of Object.entries(visibility))
         getFilterInput(name).parentElement?.toggleAttribute("hidden", !isVisible);
-      getFilterInput("item").placeholder = page.name === "history" ? "All devices" : "Part of a name";
+      getFilterInput("item").placeholder =
+        page.name === "history" ? formatMessage("shell:allDevices") : formatMessage("shell:partName");
       getElement("search-label").textContent = page.searchLabel;
       patchChildren(getElement("tabs"), tabs);
       patchChildren(getElement("page"), [...elements, createListNavigation(page.hidesSite ? "" : query.site, next)]);
@@ -264,6 +321,8 @@ async function pollStatus() {
   setTimeout(pollStatus, POLL_INTERVAL_MS);
 }
 
+applyLanguage(/** @type {HTMLSelectElement} */ (getElement("language")));
+getFilterInput("site").placeholder = formatMessage("shell:allSites");
 getElement("login").onsubmit = (event) => {
   event.preventDefault();
   saveToken(readForm(getElement("login")).token);

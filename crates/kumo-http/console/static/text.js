@@ -3,6 +3,7 @@
 /** @import {Operation} from "./api.js" */
 import { ApiError } from "./api.js";
 import { formatEarliestUtcDate, formatUtcDate } from "./clock.js";
+import { direction, formatMessage, formatTime, locale } from "./i18n.js";
 
 const BIDIRECTIONAL_PATTERN = /[\u0590-\u08ff\ufb1d-\ufefc\u{1e800}-\u{1efff}\p{Bidi_Control}]/u;
 /** Matches the results of `generateName`, which tell a reader nothing. */
@@ -98,9 +99,9 @@ function describeShareRequest(names) {
   return sites.length > 0 ? `Request shares at ${sites.join(", ")}` : "Request no further shares";
 }
 
-/** Prevents right-to-left text in a name from reordering the words around it. @param {string} name */
+/** Like `createName`, within a message: the name and the words around it cannot reorder each other. @param {string} name */
 export function isolateName(name = "") {
-  if (!BIDIRECTIONAL_PATTERN.test(name)) return name;
+  if (!name || (direction === "ltr" && !BIDIRECTIONAL_PATTERN.test(name))) return name;
   return `\u2068${name.replace(/[\u2066-\u2069]/g, "")}\u2069`;
 }
 
@@ -277,8 +278,8 @@ export function describeOperation(source, subjects = {}) {
 
 /** @param {number} seconds */
 export function describeAge(seconds) {
-  const format = new Intl.RelativeTimeFormat("en");
-  if (seconds < 10) return "just now";
+  const format = new Intl.RelativeTimeFormat(locale);
+  if (seconds < 10) return formatMessage("common:justNow");
   if (seconds < 120) return format.format(-Math.floor(seconds), "second");
   if (seconds < 7200) return format.format(-Math.floor(seconds / 60), "minute");
   if (seconds < 172_800) return format.format(-Math.floor(seconds / 3600), "hour");
@@ -287,7 +288,7 @@ export function describeAge(seconds) {
 
 /** @param {number | string} time Milliseconds since the epoch, or an ISO 8601 string. */
 export function describeTime(time) {
-  return new Date(time).toLocaleString([], { dateStyle: "medium", timeStyle: "short" });
+  return formatTime(time);
 }
 
 /** Parses decimal digits of any script. Returns NaN for other text. @param {string} text */

@@ -1,7 +1,7 @@
 // A hub and a device as real processes, and Chromium on the device's console.
 //
 // KUMO_BINARY and CHROMIUM_BINARY select the programs. With SCREENSHOT_DIRECTORY, tests save screenshots.
-// KUMO_TEST_RULES_VERSION selects the ledger's rules. CONSOLE_DIRECTORY replaces the binary's scripts and style.
+// KUMO_TEST_RULES_VERSION selects the ledger's rules. CONSOLE_DIRECTORY replaces the binary's scripts, style and messages.
 
 import assert from "node:assert/strict";
 import { execFileSync, spawn } from "node:child_process";
@@ -13,6 +13,7 @@ import { createInterface } from "node:readline";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 import { chromium } from "playwright-core";
+import { readAreas } from "./messages.js";
 
 const BINARY = process.env.KUMO_BINARY ?? fileURLToPath(new URL("../../../../target/debug/kumo", import.meta.url));
 const TIMEOUT_MS = Number(process.env.TEST_TIMEOUT_MS ?? 60_000);
@@ -206,6 +207,11 @@ async function startBrowser() {
       .context()
       .route(/\/console\/(style\.css|\w+\.js)$/, (route) =>
         route.fulfill({ path: join(process.env.CONSOLE_DIRECTORY ?? "", basename(route.request().url())) }),
+      );
+    await page
+      .context()
+      .route("**/console/locales/*.json", (route) =>
+        route.fulfill({ json: readAreas(basename(route.request().url(), ".json")) }),
       );
   }
   await restrictShortTimeouts();
