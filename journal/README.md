@@ -95,6 +95,7 @@ directory and give it a line here. `scripts/check_links.py` checks that.
 - [The pack codec](codecs/packs.md): how entries are encoded
 - [Adaptive codecs for entries and rows](codecs/adaptive-codecs.md)
 - [Leaving a codec when the CPU is the limit](codecs/codec-fallbacks.md)
+- [A codec for steps without mixing](codecs/step-codec.md)
 
 ## Storage and recovery
 

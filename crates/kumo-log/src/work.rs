@@ -16,6 +16,8 @@ pub enum WorkKind {
     ModeledEntry,
     /// An adaptive codec encodes or decodes a row.
     ModeledRow,
+    /// A row of a step is encoded or decoded in the modeled encoding.
+    ModeledChange,
     /// A message is signed.
     Signature,
     /// A signature is verified.

@@ -68,7 +68,6 @@ fn main() -> anyhow::Result<()> {
         let describe_part = |(part, byte_count): (&Part, &usize)| {
             let (other, label) = match *part {
                 Part::Keys { table } => (table, "keys".into()),
-                Part::Actions { table } => (table, "actions".into()),
                 Part::Layouts { table } => (table, "layouts".into()),
                 Part::Segment { table, index } => (table, format!("segment {index}")),
                 _ => return None,

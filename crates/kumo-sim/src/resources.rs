@@ -5,12 +5,13 @@ use std::time::Duration;
 use kumo_log::work::{WorkCounts, WorkKind};
 
 /// The time of one unit of work on a real entry or row. See `journal/merge/overload-simulation.md`.
-const ENTRY_COSTS: [(WorkKind, Duration); 5] = [
+const ENTRY_COSTS: [(WorkKind, Duration); 6] = [
     (WorkKind::DecodedEntry, Duration::from_nanos(140)),
     (WorkKind::EncodedEntry, Duration::from_nanos(300)),
     (WorkKind::HashedEntry, Duration::from_nanos(160)),
     (WorkKind::ModeledEntry, Duration::from_nanos(3500)),
     (WorkKind::ModeledRow, Duration::from_nanos(4000)),
+    (WorkKind::ModeledChange, Duration::from_nanos(1000)),
 ];
 /// The work that follows the number of messages, and so is not scaled.
 const MESSAGE_COSTS: [(WorkKind, Duration); 2] = [

@@ -42,6 +42,6 @@ impl Model {
 }
 
 #[cold]
-fn add_cost(costs: &mut Costs, part: Part, byte_count: usize) {
+pub fn add_cost(costs: &mut Costs, part: Part, byte_count: usize) {
     *costs.entry(part).or_default() += byte_count;
 }

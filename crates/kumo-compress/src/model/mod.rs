@@ -12,14 +12,14 @@ mod predictor;
 mod shortcut;
 mod table;
 mod text;
-mod tokenizer;
+pub mod tokenizer;
 
 use kumo_log::DecodeError;
 use kumo_log::codec::{check_limit, read_byte};
 
 pub use alphabet::Alphabet;
 use coder::Coder;
-pub use costs::{Costs, Part};
+pub use costs::{Costs, Part, add_cost};
 use dictionary::Dictionaries;
 pub use dictionary::ValueList;
 pub use literal::MAX_REFERENCE_BYTES;

@@ -1,7 +1,6 @@
 //! Codes sorted rows as their difference from base rows that both sides have.
 
 mod activity;
-mod changes;
 mod identifiers;
 mod keys;
 mod layout;
@@ -13,7 +12,6 @@ use kumo_log::work::{WorkKind, record_work};
 
 use crate::model::{Alphabet, Contexts, Costs, Domain, Model, Part, ValueList, hash_parts};
 use activity::{ActivityModel, count_events};
-pub use changes::{Change, ChangeDecoder, ChangeEncoder};
 use keys::{KeyFeatures, KeyModel};
 use values::ValueModel;
 

@@ -1,5 +1,6 @@
-//! Seeded round trips, limits and damaged input for both codecs.
+//! Seeded round trips, limits and damaged input for all codecs.
 
+mod changes;
 mod entries;
 mod fixtures;
 mod requests;

@@ -26,7 +26,7 @@ fn generate_value(random: &mut ChaCha8Rng) -> Vec<u8> {
 }
 
 /// Returns `base` with deletions, changes and up to `insertion_count` new rows.
-fn generate_changes(random: &mut ChaCha8Rng, base: &RowMap, insertion_count: u32) -> RowMap {
+pub fn generate_changes(random: &mut ChaCha8Rng, base: &RowMap, insertion_count: u32) -> RowMap {
     let mut rows = base.clone();
     rows.retain(|_, value| {
         match random.random_range(0..6) {

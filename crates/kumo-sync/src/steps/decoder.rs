@@ -34,6 +34,7 @@ impl StepDecoder {
         changes.decode(&decompress_bytes(&bytes)?, false)?;
         let keys = Vec::from_iter(changes.iter().map(|change| change.key));
         if keys.len() > kumo_compress::MAX_PIECE_ROWS
+            || keys.first().is_some_and(|key| key.is_empty())
             || !keys.is_sorted_by(|left, right| left < right)
         {
             return Err(DecodeError::Invalid("keys of a piece").into());

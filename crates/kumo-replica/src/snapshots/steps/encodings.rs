@@ -10,10 +10,10 @@ use kumo_view::ConfirmedPoint;
 use super::{StepJobOutput, recorder::Recorder};
 use crate::context::{Context, environment::Environment};
 
-/// The most steps that are encoded at once. Each modeled one has a model of about 20 MB.
+/// The most steps that are encoded at once. Each modeled one has a model of about 5 MB.
 const MAX_RUNNING_COUNT: usize = 3;
 /// One job encodes this many pieces, which takes about 30 ms.
-const JOB_PIECE_COUNT: usize = 16;
+const JOB_PIECE_COUNT: usize = 32;
 /// A step that no link carries is kept for this long, and within these limits.
 const RETENTION_TIME: Duration = Duration::from_secs(1800);
 const MAX_RETAINED_COUNT: usize = 32;

@@ -22,7 +22,7 @@ use crate::{context::environment::Environment, snapshots::installation::VIEW_PAT
 
 const DIRECTORY: &str = "steps";
 /// One job decodes this many frames, which takes about 30 ms on a server.
-const JOB_FRAME_COUNT: usize = 16;
+const JOB_FRAME_COUNT: usize = 32;
 /// How often a view is checked that has yet to reach the start of a step.
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// The most installed steps that are kept for the site, and their greatest total size.

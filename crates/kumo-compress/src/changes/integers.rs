@@ -1,0 +1,200 @@
+//! Codes an integer as its difference from the reference that has been the closest.
+//!
+//! An integer that packs two fields, or that is a time in milliseconds, is first divided by a **radix**.
+
+use kumo_log::codec::{decode_zigzag, encode_zigzag};
+
+use super::symbols::{Symbols, refine_context};
+use crate::model::count_bits;
+
+/// The references are the base value's integer, 0, two other candidates, and the previous integer of the field.
+const REFERENCE_COUNT: usize = 5;
+/// What each reference must gain over the first one.
+const MARGINS: [u32; REFERENCE_COUNT] = [0, 64, 96, 96, 256];
+/// A cost is a moving sum over this many integers, in this many units per bit.
+const COST_WINDOW: u16 = 32;
+const COST_PER_BIT: u16 = 4;
+const COST_INDEX_BITS: u32 = 12;
+const FIELD_INDEX_BITS: u32 = 8;
+/// The first ones apply if their remainders recur, and the last if the integers exceed it.
+const RADIXES: [u64; 3] = [1000, 1 << 8, 1 << 32];
+/// A smaller integer is no evidence for a radix.
+const MIN_PACKED_INTEGER: u64 = 1 << 13;
+/// A score is a moving sum over this many integers, in this many units per match.
+const SCORE_WINDOW: u8 = 16;
+const SCORE_PER_MATCH: u8 = 15;
+const MIN_SCORE: u8 = 48;
+
+/// What predicts an integer.
+#[derive(Clone, Copy)]
+pub struct IntegerContext {
+    /// Identifies the table and the index of the segment.
+    pub field: u64,
+    /// Identifies the same within one shape.
+    pub variant: u64,
+    /// A small number that predicts the size of the difference.
+    pub hint: u64,
+    /// The base value's integer, and two other references.
+    pub references: [u64; 3],
+}
+
+/// A coded integer.
+#[derive(Clone, Copy)]
+pub struct CodedInteger {
+    pub integer: u64,
+    /// The bit count of the coded difference.
+    pub size: u64,
+    /// The field above its lowest byte, if it has two.
+    pub high_field: Option<u64>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Field {
+    previous: u64,
+    scores: [u8; RADIXES.len()],
+}
+
+pub struct IntegerModel {
+    /// By the hash of a field.
+    fields: Box<[Field; 1 << FIELD_INDEX_BITS]>,
+    /// By the hash of a variant: the bits that each reference has left.
+    costs: Box<[[u16; REFERENCE_COUNT]; 1 << COST_INDEX_BITS]>,
+}
+
+impl Default for IntegerModel {
+    fn default() -> Self {
+        Self {
+            fields: Box::new([Field::default(); _]),
+            costs: Box::new([[0; _]; _]),
+        }
+    }
+}
+
+impl IntegerModel {
+    #[inline(always)]
+    pub fn code_integer(
+        &mut self,
+        symbols: &mut Symbols,
+        context: IntegerContext,
+        integer: u64,
+    ) -> CodedInteger {
+        let index = (context.field >> (u64::BITS - FIELD_INDEX_BITS)) as usize;
+        let Field { previous, scores } = self.fields[index];
+        let coded = match scores.iter().position(|&score| score >= MIN_SCORE) {
+            Some(radix_index) => {
+                self.code_parts(symbols, context, [previous, integer], RADIXES[radix_index])
+            }
+            None => self.code_difference(symbols, context, [previous, integer]),
+        };
+        let (field, integer) = (&mut self.fields[index], coded.integer);
+        field.previous = integer;
+        if integer >= MIN_PACKED_INTEGER || scores != [0; _] {
+            let is_repeated = |radix| {
+                integer >= MIN_PACKED_INTEGER
+                    && integer != previous
+                    && integer % radix == previous % radix
+            };
+            let matches = [
+                is_repeated(RADIXES[0]),
+                is_repeated(RADIXES[1]),
+                integer >= RADIXES[2],
+            ];
+            for (score, is_match) in field.scores.iter_mut().zip(matches) {
+                *score =
+                    *score - score.div_ceil(SCORE_WINDOW) + SCORE_PER_MATCH * u8::from(is_match);
+            }
+        }
+        coded
+    }
+
+    #[inline(never)]
+    fn code_parts(
+        &mut self,
+        symbols: &mut Symbols,
+        context: IntegerContext,
+        integers: [u64; 2],
+        radix: u64,
+    ) -> CodedInteger {
+        let select_part = |part, hint, get_part: fn(u64, u64) -> u64| {
+            let context = IntegerContext {
+                field: refine_context(context.field, radix + part),
+                variant: refine_context(context.variant, radix + part),
+                hint,
+                references: context.references.map(|integer| get_part(integer, radix)),
+            };
+            (context, integers.map(|integer| get_part(integer, radix)))
+        };
+        let (quotient_context, quotients) =
+            select_part(0, context.hint, |integer, radix| integer / radix);
+        let quotient = self.code_difference(symbols, quotient_context, quotients);
+        let remainder = match radix > RADIXES[0] {
+            true => {
+                // The low field is often a time, and the high one a number of days.
+                let hint = quotient.integer >> quotient.integer.trailing_zeros().min(6) & 31;
+                let (context, remainders) = select_part(1, hint, |integer, radix| integer % radix);
+                self.code_difference(symbols, context, remainders).integer
+            }
+            false => {
+                let general = refine_context(context.field, radix);
+                let contexts = [
+                    refine_context(
+                        general,
+                        count_bits(quotient.integer) << 1 | quotient.integer & 1,
+                    ),
+                    general,
+                ];
+                (symbols.code_id(contexts, contexts, Some((integers[1] % radix) as u32)))
+                    .map_or(0, u64::from)
+            }
+        };
+        CodedInteger {
+            integer: quotient.integer.wrapping_mul(radix).wrapping_add(remainder),
+            size: quotient.size,
+            high_field: (radix == RADIXES[1]).then_some(quotient.integer),
+        }
+    }
+
+    #[inline(always)]
+    fn code_difference(
+        &mut self,
+        symbols: &mut Symbols,
+        context: IntegerContext,
+        [previous, integer]: [u64; 2],
+    ) -> CodedInteger {
+        let [base, first, second] = context.references;
+        let references = [base, 0, first, second, previous];
+        let costs = &mut self.costs[(context.variant >> (u64::BITS - COST_INDEX_BITS)) as usize];
+        let ranks: [u32; REFERENCE_COUNT] = std::array::from_fn(|choice| {
+            (u32::from(costs[choice]) + MARGINS[choice]) << 3 | choice as u32
+        });
+        let choice = (ranks.into_iter().fold(u32::MAX, u32::min) & 7) as usize;
+        let reference = references[choice];
+        let (mode, number) = match reference {
+            0 => (1, integer),
+            _ => (
+                choice as u64,
+                encode_zigzag(integer.wrapping_sub(reference) as i64),
+            ),
+        };
+        let state = context.hint << 3 | mode;
+        let contexts = [
+            refine_context(context.variant, state),
+            refine_context(context.field, state),
+            refine_context(context.field, !mode),
+        ];
+        let number = symbols.code_number(contexts, number);
+        let integer = match reference {
+            0 => number,
+            _ => reference.wrapping_add(decode_zigzag(number) as u64),
+        };
+        for (cost, reference) in costs.iter_mut().zip(references) {
+            *cost = *cost - *cost / COST_WINDOW
+                + COST_PER_BIT * count_bits(integer.abs_diff(reference)) as u16;
+        }
+        CodedInteger {
+            integer,
+            size: count_bits(number),
+            high_field: None,
+        }
+    }
+}
