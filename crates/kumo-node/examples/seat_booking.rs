@@ -3,7 +3,7 @@
 //! A depot and a kiosk book the same seat while they are disconnected. Once they meet, both show the
 //! same holder, and list the other booking as a conflict.
 //!
-//! Run it with `cargo run -p kumo-node --example seat_booking`.
+//! Run it with `cargo run -p kumo-node --example seat_booking`. `docs/guides/first-application.md` explains it.
 
 use std::error::Error;
 use std::ops::ControlFlow;
@@ -92,7 +92,9 @@ async fn start_node(
     Ok(node)
 }
 
-async fn run_scenario() -> Result<(), Box<dyn Error>> {
+/// Returns a line for each event.
+async fn run_scenario() -> Result<Vec<String>, Box<dyn Error>> {
+    let mut lines = Vec::new();
     let root = tempfile::tempdir()?;
     let [depot_directory, kiosk_directory] = ["depot", "kiosk"]
         .map(|name| DataDirectory::new(root.path().join(name)).with_runtime_directory(root.path()));
@@ -116,7 +118,7 @@ async fn run_scenario() -> Result<(), Box<dyn Error>> {
         .write_operations(vec![vec![7]], WriteOptions::default())
         .await?
         .first;
-    println!("offline, the kiosk books seat 7 as entry {kiosk_booking}");
+    lines.push("offline, the kiosk books seat 7".into());
     kiosk.shutdown().await?;
 
     let depot = start_node(&depot_directory, None, 0).await?;
@@ -125,7 +127,7 @@ async fn run_scenario() -> Result<(), Box<dyn Error>> {
         .await?
         .first;
     depot.wait_for_confirmation(depot_booking, TIMEOUT).await?;
-    println!("meanwhile, the depot books and confirms seat 7");
+    lines.push("meanwhile, the depot books and confirms seat 7".into());
 
     let kiosk = start_node(&kiosk_directory, Some(&depot), 0).await?;
     for (name, node) in [("kiosk", &kiosk), ("depot", &depot)] {
@@ -134,24 +136,50 @@ async fn run_scenario() -> Result<(), Box<dyn Error>> {
         let view = node.read_view(ViewKind::Confirmed)?;
         assert_eq!(view.get(&encode_key(7))?.as_deref(), Some(&b"depot"[..]));
         Conflict::scan(&view, None, |conflict| {
-            println!(
+            lines.push(format!(
                 "the {name} shows seat 7 as the depot's, and a conflict for the {}",
                 conflict.writer
-            );
+            ));
             ControlFlow::Continue(())
         })?;
     }
     kiosk.shutdown().await?;
-    Ok(depot.shutdown().await?)
+    depot.shutdown().await?;
+    Ok(lines)
 }
 
 #[tokio::main(flavor = "current_thread")]
 async fn main() -> Result<(), Box<dyn Error>> {
-    run_scenario().await
+    println!("{}", run_scenario().await?.join("\n"));
+    Ok(())
 }
 
 #[cfg(test)]
-#[tokio::test]
-async fn both_nodes_reject_the_later_booking() {
-    run_scenario().await.unwrap();
+mod tests {
+    const GUIDE: &str = include_str!("../../../docs/guides/first-application.md");
+
+    fn list_blocks(language: &str) -> Vec<&'static str> {
+        Vec::from_iter(
+            GUIDE
+                .split("```")
+                .filter_map(|block| block.strip_prefix(language)),
+        )
+    }
+
+    #[tokio::test]
+    async fn both_nodes_reject_the_later_booking_as_the_guide_shows() {
+        let output = super::run_scenario().await.unwrap().join("\n") + "\n";
+        assert_eq!(list_blocks("text\n"), [output]);
+    }
+
+    #[test]
+    fn the_guide_quotes_this_program() {
+        let remove_whitespace = |text: &str| String::from_iter(text.split_whitespace());
+        let source = remove_whitespace(include_str!("seat_booking.rs"));
+        let blocks = list_blocks("rust\n");
+        assert!(!blocks.is_empty());
+        for block in blocks {
+            assert!(source.contains(&remove_whitespace(block)), "{block}");
+        }
+    }
 }

@@ -24,6 +24,7 @@ mod formats_2;
 mod formats_3;
 mod formats_4;
 mod formats_4_rules;
+mod guides;
 mod interruptions;
 mod invitations;
 mod known_losses;
