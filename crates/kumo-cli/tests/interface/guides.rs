@@ -1,4 +1,4 @@
-//! Runs the commands of `docs/guides/rollout.md`, and compares their output with what it shows.
+//! The commands of `docs/guides/rollout.md`, and the examples of `docs/ledger.md`.
 
 use std::{os::unix::process::CommandExt, path::Path, process::Command};
 
@@ -50,6 +50,19 @@ fn the_rollout_guide_works_as_written() {
         for line in expected.lines() {
             let is_shown = normalize_spaces(actual).contains(&normalize_spaces(line));
             assert!(is_shown, "{line:?} is missing from {actual}");
+        }
+    }
+}
+
+#[test]
+fn the_examples_of_the_ledger_are_valid_operations() {
+    let blocks = include_str!("../../../../docs/ledger.md").split("```");
+    let examples = String::from_iter(blocks.filter_map(|block| block.strip_prefix("json\n")));
+    assert!(!examples.is_empty());
+    for example in serde_json::Deserializer::from_str(&examples).into_iter::<serde_json::Value>() {
+        let json = example.unwrap().to_string();
+        if let Err(error) = kumo_ledger::parse_operation(json.as_bytes()) {
+            panic!("{json}: {error}");
         }
     }
 }
