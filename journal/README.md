@@ -134,6 +134,7 @@ directory and give it a line here. `scripts/check_links.py` checks that.
 - [Stock cards and one writer's history](ledger/audit.md): the first design
 - [Stock cards and reports from postings](ledger/stock-cards.md)
 - [One index for cards, reports and the reconciler](ledger/posting-index.md)
+- [Postings from the view's execution](ledger/execution-traces.md)
 - [A device's own cards without a hub](ledger/site-index.md)
 - [Protected stock that a camp can spend, under frozen rules](ledger/site-escrow.md)
 - [Grants: holders pass shares to each other](ledger/grants.md)

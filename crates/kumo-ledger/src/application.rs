@@ -84,6 +84,23 @@ impl Application for Ledger {
         }
     }
 
+    fn needs_trace(&self, bytes: &[u8]) -> bool {
+        crate::postings::needs_trace(bytes)
+    }
+
+    fn apply_traced(
+        &self,
+        bytes: &[u8],
+        context: &Context<'_>,
+        transaction: &mut dyn Transaction,
+        details: &mut Vec<u8>,
+    ) -> Outcome {
+        match context.rules_version() {
+            ..FIRST_PERIOD_RULES_VERSION => self.apply(bytes, context, transaction),
+            _ => crate::postings::apply_traced(bytes, context, transaction, details).into(),
+        }
+    }
+
     fn record_rejection(
         &self,
         bytes: &[u8],

@@ -52,6 +52,23 @@ pub trait Application: Send + Sync + 'static {
         transaction: &mut dyn Transaction,
     ) -> Outcome;
 
+    /// Whether a hub's [`ExecutionTrace`](crate::ExecutionTrace) needs [`apply_traced`](Self::apply_traced) for `operation`.
+    fn needs_trace(&self, _operation: &[u8]) -> bool {
+        false
+    }
+
+    /// Has the same result and writes as [`apply`](Self::apply). It also appends to `details` what the application's index of
+    /// history needs to know of the rows.
+    fn apply_traced(
+        &self,
+        operation: &[u8],
+        context: &Context<'_>,
+        transaction: &mut dyn Transaction,
+        _details: &mut Vec<u8>,
+    ) -> Outcome {
+        self.apply(operation, context, transaction)
+    }
+
     /// Runs after the view has rejected, for `reason`, an operation that its writer saw applied. Returns
     /// whether the entry is a [`Conflict`](crate::Conflict).
     ///

@@ -2,22 +2,24 @@
 
 use std::{
     collections::VecDeque,
+    path::Path,
     sync::{Arc, Weak},
 };
 
-use kumo_log::{DecodeError, Hash, codec};
+use kumo_log::{DecodeError, Hash, Payload, codec};
 use kumo_order::EntryLocation;
 use kumo_store::view_store::{IngestionMode, ViewStore, ViewStoreError};
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Application, ConfirmedCapture, Digest, OutcomeCode, ViewError,
+    Application, ConfirmedCapture, Digest, ExecutionTrace, OutcomeCode, ViewError,
     execution::{BatchExecutor, ExecutionLimit, Executor, OrderedBatch, RowChanges},
     receipt_index,
     rows::{Layer, LayerList, METADATA_KEY, RowStack},
     snapshot::{ChangedRanges, ViewChanges},
     store_job::{StoreJob, StoreOwner, StoreResult},
+    traces::TraceQueue,
 };
 
 const FORMAT_VERSION: u8 = 1;
@@ -94,14 +96,25 @@ pub(crate) struct ConfirmedView {
     changed_ranges: Arc<Mutex<ChangedRanges>>,
     /// The changes since [`Self::start_recording`], unless they have exceeded their memory limit.
     recording: Option<ViewChanges>,
+    traces: Arc<Mutex<TraceQueue>>,
+    /// The start and the records of the trace that the next [`Self::push_changes`] completes.
+    pending_trace: Option<(u64, Vec<u8>)>,
+    spill_directory: Option<Arc<Path>>,
 }
 
 impl ConfirmedView {
     /// The view is unusable until [`reload`](Self::reload) succeeds.
-    pub fn new(application: Arc<dyn Application>, store: Box<dyn ViewStore>) -> Self {
+    pub fn new(
+        application: Arc<dyn Application>,
+        store: Box<dyn ViewStore>,
+        traces: Arc<Mutex<TraceQueue>>,
+    ) -> Self {
         let mut executor = Executor::new(application);
         executor.spill_directory = store.get_spill_directory();
         Self {
+            traces,
+            pending_trace: None,
+            spill_directory: store.get_spill_directory(),
             store: StoreOwner::new(store),
             flushing_count: 0,
             captured: VecDeque::new(),
@@ -126,6 +139,8 @@ impl ConfirmedView {
         (self.flushing_count, self.flushed_replay_cost) = (0, self.replay_cost);
         self.changed_ranges.lock().record_replacement();
         (self.layers, self.recording) = (LayerList::default(), None);
+        self.pending_trace = None;
+        self.traces.lock().clear();
         self.drop_cache();
         let metadata = self.store.snapshot().get(METADATA_KEY)?;
         let point = metadata.map(|bytes| ConfirmedPoint::decode(&bytes));
@@ -204,16 +219,30 @@ impl ConfirmedView {
             .take()
             .unwrap_or_else(|| self.build_stack());
         let base = &*self.uncached_rows.insert(base);
-        (self.executor).execute_batch(batch, base, limit, &mut self.point.digest, outcomes)
+        let (start, entry_count) = (self.point.digest.length, batch.order.len());
+        let is_traced = self.traces.lock().is_trace_due(start, entry_count);
+        self.executor.trace_records = is_traced.then(Vec::new);
+        let result =
+            (self.executor).execute_batch(batch, base, limit, &mut self.point.digest, outcomes);
+        self.pending_trace = (self.executor.trace_records.take()).map(|records| (start, records));
+        result
     }
 
-    /// Appends the entries of `batch` at `items`, whose `changes` the overlay computed.
+    /// Appends the entries of `batch` at `items`, whose `outcomes` and `changes` the overlay computed.
     pub fn adopt_entries(
         &mut self,
         batch: &OrderedBatch,
         items: &[EntryLocation],
+        outcomes: &[OutcomeCode],
         changes: RowChanges,
     ) {
+        let (start, application) = (self.point.digest.length, self.executor.application());
+        let needs_record = |&item| matches!(batch.get_payload(item), Payload::Operation { bytes, .. } if application.needs_trace(bytes));
+        // The overlay has made no records, so only entries that would have none are traced.
+        let is_traced = self.traces.lock().is_trace_due(start, items.len())
+            && outcomes.iter().all(|outcome| outcome.is_applied())
+            && !items.iter().any(needs_record);
+        self.pending_trace = is_traced.then(|| (start, Vec::new()));
         for &item in items {
             self.point.digest.push_entry(batch.compute_hash(item));
         }
@@ -244,7 +273,11 @@ impl ConfirmedView {
         self.deleted_bytes += self.estimate_deleted_bytes(&changes.layer);
         self.point.digest.view_hash += changes.hash_change;
         self.changed_ranges.lock().record_changes(&changes.layer);
-        let layer = Arc::new(changes.layer);
+        let (layer, end) = (Arc::new(changes.layer), self.point.digest.length);
+        if let Some((start, records)) = self.pending_trace.take().filter(|trace| trace.0 < end) {
+            let trace = ExecutionTrace::from_layer(start..end, records, layer.clone());
+            (self.traces.lock()).push_trace(trace, self.spill_directory.as_ref());
+        }
         (self.recording)
             .take_if(|recording| !recording.record_layer(layer.clone(), changes.restored_keys));
         self.layers.push_shared(layer);

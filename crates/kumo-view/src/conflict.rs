@@ -66,7 +66,7 @@ impl<'a> Conflict<'a> {
 
     /// Whether `key` is the key of a conflict.
     #[inline]
-    pub(crate) fn is_key(key: &[u8]) -> bool {
+    pub fn is_key(key: &[u8]) -> bool {
         key.len() == KEY_BYTES && key[0] == CONFLICT_PREFIX
     }
 

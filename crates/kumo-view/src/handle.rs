@@ -128,6 +128,7 @@ pub(crate) struct Shared {
     visibility: RwLock<Visibility<Published>>,
     pub status: Mutex<ViewStatus>,
     pub recordings: Mutex<Recordings>,
+    pub traces: Arc<Mutex<crate::traces::TraceQueue>>,
     /// The checkpoint that history was last read from, since its next page is likely to follow.
     pub history_cache: Mutex<Option<Arc<OrderedBatch>>>,
     /// Indexed by [`ViewKind`].
@@ -164,6 +165,7 @@ impl Shared {
             visibility: RwLock::new(Visibility::new()),
             status: Mutex::default(),
             recordings: Mutex::default(),
+            traces: Arc::default(),
             history_cache: Mutex::default(),
             rows_hashes: Default::default(),
         }
@@ -500,6 +502,12 @@ impl ViewHandle {
     /// Says whether the worker records the changes between the captures of its observer.
     pub fn set_recording(&self, is_enabled: bool) {
         self.shared.recordings.lock().is_enabled = is_enabled;
+    }
+
+    /// Makes the worker keep [execution traces](crate::ExecutionTrace), and releases those before position `start`. With
+    /// `None`, it keeps none.
+    pub fn set_trace_start(&self, start: Option<u64>) {
+        self.shared.traces.lock().set_start(start);
     }
 
     /// Passes the recorded changes, which are consecutive, to `take_changes`, and the checkpoint count at which the

@@ -42,6 +42,7 @@ mod search;
 mod snapshot;
 mod store_job;
 pub mod tag_scan;
+mod traces;
 mod transition;
 mod visibility;
 mod worker;
@@ -86,6 +87,7 @@ pub use snapshot::{
     RowChunkBuilder, RowSink, RowSource, SnapshotImport, SnapshotPart, StepImport, ViewChanges,
 };
 pub use store_job::StoreJob;
+pub use traces::{ExecutionTrace, TraceRecord};
 pub use worker::{BacklogFilter, LoadJob, ReplicationState, Step, ViewWorker, open_view};
 pub use write::{Evaluation, WriteGuard};
 

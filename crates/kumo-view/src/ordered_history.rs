@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use kumo_log::{EntryFields, EntryId, Payload, PublicKey, Request};
 
-use crate::{Context, Outcome, ViewError, ViewReader, Writer};
+use crate::{Context, ExecutionTrace, Outcome, ViewError, ViewReader, Writer};
 
 /// History is read in steps of this many entries.
 const STEP_ENTRY_COUNT: u64 = 8192;
@@ -111,9 +111,29 @@ pub trait OrderedHistory {
 
     /// Returns the value of the row `key` after the last entry.
     fn read_row(&self, key: &[u8]) -> Result<Option<Vec<u8>>, ViewError>;
+
+    /// Returns the positions of each [`ExecutionTrace`] that is within `positions`, in their order.
+    fn list_traces(&self, _positions: Range<u64>) -> Vec<Range<u64>> {
+        Vec::new()
+    }
+
+    /// Returns the trace that starts at position `start`, unless it was released.
+    fn load_trace(&self, _start: u64) -> Option<ExecutionTrace> {
+        None
+    }
 }
 
 impl OrderedHistory for ViewReader {
+    fn list_traces(&self, positions: Range<u64>) -> Vec<Range<u64>> {
+        let end = positions.end.min(self.confirmed_length());
+        self.lock_traces().list_positions(positions.start..end)
+    }
+
+    fn load_trace(&self, start: u64) -> Option<ExecutionTrace> {
+        let trace = self.lock_traces().find_trace(start)?;
+        trace.load_trace()
+    }
+
     fn read_row(&self, key: &[u8]) -> Result<Option<Vec<u8>>, ViewError> {
         crate::Rows::get(self, key)
     }
@@ -132,6 +152,21 @@ impl OrderedHistory for ViewReader {
         visit: &mut EntryVisitor<'_>,
     ) -> Result<(), ViewError> {
         positions.end = positions.end.min(self.length());
+        while positions.start < positions.end.min(self.confirmed_length()) {
+            let (batch, items) = self.load_confirmed_outcomes(positions.clone())?;
+            let (checkpoint_index, application) = (batch.last_checkpoint_index, self.application());
+            for (item, outcome) in items {
+                let writer = &batch.writers[item.slice as usize];
+                visit(&OrderedEntry {
+                    position: positions.start,
+                    checkpoint_index,
+                    rules_version: writer.rules_version,
+                    outcome: outcome.decode(application),
+                    ..OrderedEntry::new(batch.get_id(item), writer.key, &batch.get_content(item))
+                })?;
+                positions.start += 1;
+            }
+        }
         while !positions.is_empty() {
             let items = self.read_history(
                 positions.start,

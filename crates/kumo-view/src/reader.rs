@@ -22,6 +22,8 @@ use crate::{
 /// A page of history ends after the entry that takes its entries past this size.
 const MAX_PAGE_BYTES: usize = 32 << 20;
 
+type LocatedOutcome = (kumo_order::EntryLocation, OutcomeCode);
+
 /// Selects the confirmed prefix, or the whole order.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum ViewKind {
@@ -90,6 +92,10 @@ pub struct ViewReader {
 impl ViewReader {
     pub(crate) fn history(&self) -> &dyn crate::CheckpointSource {
         &*self.shared.history
+    }
+
+    pub(crate) fn lock_traces(&self) -> parking_lot::MutexGuard<'_, crate::traces::TraceQueue> {
+        self.shared.traces.lock()
     }
 
     /// Returns the bytes of rows that `readers` keep in memory, and that this reader does not share.
@@ -501,18 +507,29 @@ impl ViewReader {
         positions: Range<u64>,
         items: &mut Vec<HistoryItem>,
     ) -> Result<(), ViewError> {
+        let (batch, outcomes) = self.load_confirmed_outcomes(positions.clone())?;
+        for (position, (item, outcome)) in positions.zip(outcomes) {
+            let writer = batch.writers[item.slice as usize].key;
+            items.push(HistoryItem {
+                checkpoint_index: batch.last_checkpoint_index,
+                ..self.build_item(&batch, item, writer, position, outcome)
+            });
+        }
+        Ok(())
+    }
+
+    /// Returns the checkpoint that has the first of `positions`, and each of its entries at those.
+    pub(crate) fn load_confirmed_outcomes(
+        &self,
+        positions: Range<u64>,
+    ) -> Result<(Arc<OrderedBatch>, Vec<LocatedOutcome>), ViewError> {
         let batch = self
             .shared
             .load_confirmed_batch(positions.start, self.chain())?;
-        let order = batch
-            .order
-            .iter()
-            .skip((positions.start - batch.start) as usize);
-        let order: Vec<_> = order
-            .take((positions.end - positions.start) as usize)
-            .collect();
+        let order = &batch.order[(positions.start - batch.start) as usize..];
+        let order = &order[..(order.len() as u64).min(positions.end - positions.start) as usize];
         let mut offsets = vec![None; batch.slices.len()];
-        for item in &order {
+        for item in order {
             offsets[item.slice as usize]
                 .get_or_insert((item.offset, item.offset))
                 .1 = item.offset + 1;
@@ -524,18 +541,12 @@ impl ViewReader {
         };
         let outcomes = batch.slices.iter().zip(offsets).map(read_slice);
         let mut outcomes: Vec<_> = outcomes.collect::<Result<_, ViewError>>()?;
-        for (position, &&item) in positions.zip(&order) {
-            let outcome = outcomes[item.slice as usize]
-                .next()
-                .unwrap_or_default()
-                .outcome;
-            let writer = batch.writers[item.slice as usize].key;
-            items.push(HistoryItem {
-                checkpoint_index: batch.last_checkpoint_index,
-                ..self.build_item(&batch, item, writer, position, outcome)
-            });
-        }
-        Ok(())
+        let take_outcome = |&item: &kumo_order::EntryLocation| {
+            let outcome = outcomes[item.slice as usize].next();
+            (item, outcome.unwrap_or_default().outcome)
+        };
+        let items = order.iter().map(take_outcome).collect();
+        Ok((batch, items))
     }
 
     fn read_tail_items(

@@ -13,6 +13,7 @@ use crate::{
     Reason, RowVisitor, RowWriter, Rows, Slot, Transaction, ViewError, Writer, WriterView,
     application::is_application_key,
     requests::{self, Attempt, RequestCheck},
+    traces::{ExecutionTrace, TraceRecord},
     transition::{Transition, migrate_rows},
 };
 
@@ -27,6 +28,7 @@ pub struct Replay<'a> {
     rejections: std::collections::BTreeMap<EntryId, Reason>,
     applied_ids: std::collections::BTreeSet<EntryId>,
     order_hash: AdditiveHash,
+    trace_records: Option<Vec<u8>>,
 }
 
 impl<'a> Replay<'a> {
@@ -40,6 +42,7 @@ impl<'a> Replay<'a> {
             rejections: Default::default(),
             applied_ids: Default::default(),
             order_hash: AdditiveHash::default(),
+            trace_records: None,
         }
     }
 
@@ -53,6 +56,19 @@ impl<'a> Replay<'a> {
     pub fn with_rows(mut self, rows: BTreeMap<Vec<u8>, Vec<u8>>) -> Self {
         self.rows = rows;
         self
+    }
+
+    /// Calls `apply_entries`, and returns the trace of the entries that it applies.
+    pub fn trace_entries(&mut self, apply_entries: impl FnOnce(&mut Self)) -> ExecutionTrace {
+        let (start, old_rows) = (self.length, self.rows.clone());
+        self.trace_records = Some(Vec::new());
+        apply_entries(self);
+        let keys = std::collections::BTreeSet::from_iter(old_rows.keys().chain(self.rows.keys()));
+        let rows = (keys.into_iter())
+            .filter(|&key| old_rows.get(key) != self.rows.get(key))
+            .map(|key| (&key[..], self.rows.get(key).map(Vec::as_slice)));
+        let records = self.trace_records.take().unwrap_or_default();
+        ExecutionTrace::from_rows(start..self.length, records, rows)
     }
 
     /// Has the operation `id` rejected for `reason`, as a [`Revocation`](crate::Revocation) can.
@@ -156,6 +172,7 @@ impl<'a> Replay<'a> {
         let duplicate = rejection.filter(|reason| *reason == Reason::DUPLICATE);
         let mut transaction = self.begin_transaction(context, operation);
         transaction.is_rejected_by_writer = !writer_applied;
+        let mut details = Vec::new();
         let outcome = if context.writer.is_revoked {
             Outcome::Rejected(Reason::from_revocation(
                 self.application,
@@ -164,6 +181,8 @@ impl<'a> Replay<'a> {
             ))
         } else if let Some(reason) = self.rejections.get(&context.id).copied().or(rejection) {
             Outcome::Rejected(reason)
+        } else if self.trace_records.is_some() && self.application.needs_trace(operation) {
+            (self.application).apply_traced(operation, context, &mut transaction, &mut details)
         } else {
             self.application.apply(operation, context, &mut transaction)
         };
@@ -195,6 +214,14 @@ impl<'a> Replay<'a> {
             conflict.write_value(&mut value);
             let key = Conflict::encode_key(context.id);
             self.rows.insert(key.to_vec(), value);
+        }
+        if let Some(records) = &mut self.trace_records {
+            let record = TraceRecord {
+                position: self.length - 1,
+                is_conflict: conflict.is_some(),
+                details: if outcome.is_applied() { &details } else { &[] },
+            };
+            record.write_to(records);
         }
         (outcome, conflict.is_some())
     }

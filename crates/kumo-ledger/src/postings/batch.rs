@@ -15,7 +15,7 @@ use crate::rows::{StockKey, Table};
 use crate::{FIRST_PERIOD_RULES_VERSION, Ledger, tag};
 
 /// History is read in steps of this many entries.
-const STEP_ENTRY_COUNT: u64 = 8192;
+const STEP_ENTRY_COUNT: u64 = 32_768;
 /// A batch ends after the entry that takes its operations past this size.
 const MAX_BATCH_BYTES: usize = 8 << 20;
 /// Declared keys are looked up in groups of this size, so that their cache misses overlap.
@@ -44,16 +44,25 @@ pub(super) struct Batch {
     next_rules_version: Option<u32>,
     /// The keys whose rows are yet to be appended to `slots`.
     declared_keys: KeyList,
-    key: Vec<u8>,
 }
 
 impl PostingIndex<'_> {
     /// Writes the run that follows the last one, and returns its positions. At least one entry must remain.
     pub(super) fn write_next_run(&self, output: &mut dyn Write) -> Result<Range<u64>, ViewError> {
-        let (start, base) = (self.indexed_length(), self.create_row_reader(None));
+        let start = self.indexed_length();
+        let mut max_end = self.end.min(start + self.lengths.max_batch);
+        match self.find_traced_positions() {
+            Some(traced) if traced.start > start => max_end = max_end.min(traced.start),
+            Some(traced) => {
+                if let Some(positions) = self.write_traced_run(traced, output)? {
+                    return Ok(positions);
+                }
+            }
+            None => {}
+        }
+        let base = self.create_row_reader(None);
         let (mut rows, mut batch) = (ReplayRows::new(&base, &self.keys), Batch::default());
         rows.keeps_all_count_times = self.base.is_some();
-        let max_end = self.end.min(start + self.lengths.max_batch);
         // One more entry shows whether the batch ends at the raise.
         let mut positions = start..self.history.length().min(max_end + 1);
         while !positions.is_empty() && batch.next_rules_version.is_none() {
@@ -74,14 +83,14 @@ impl PostingIndex<'_> {
                 >= FIRST_PERIOD_RULES_VERSION;
         batch.assign_slots(&mut rows);
         rows.prefetch_rows();
-        let mut replay = Replay::new(self, &batch, rows);
-        let omitted_position = replay.replay_batch()?;
+        let mut replay = Replay::new(self, rows, batch.slots.len());
+        let omitted_position = replay.replay_batch(&batch)?;
         if ends_at_raise && omitted_position.is_none() {
             replay.migrate_rows(self, &last_entry)?;
         }
         let positions = start..omitted_position.unwrap_or(last_entry.position + 1);
         let mut writer = RunWriter::new(output, positions.clone())?;
-        replay.write_records(&mut writer)?;
+        replay.write_records(&mut writer, &[])?;
         writer.write_footer().map_err(convert_io_error)?;
         Ok(positions)
     }
@@ -105,7 +114,7 @@ impl Batch {
         (self.last_entry, rows.has_earlier_rules) = (Some(entry), has_earlier_rules);
         let is_relevant = match has_earlier_rules {
             true => kumo_ledger_frozen::audit::may_change_stock(bytes),
-            false => self.select_rows(bytes, !entry.outcome.is_applied(), keys, rows),
+            false => select_rows(bytes, !entry.outcome.is_applied(), keys, rows),
         };
         // Only the reconciler reads evidence, and it selects all rows.
         let evidence = rows
@@ -138,50 +147,48 @@ impl Batch {
         rows.insert_keys(&self.declared_keys, &mut self.slots);
         self.declared_keys.clear();
     }
+}
 
-    /// Returns whether the entry `bytes` may affect the postings at `keys`, and inserts the undeclared rows that it
-    /// probably needs.
-    fn select_rows(
-        &mut self,
-        bytes: &[u8],
-        is_rejected: bool,
-        keys: &Range<Vec<u8>>,
-        rows: &mut ReplayRows<'_>,
-    ) -> bool {
-        match bytes.first() {
-            // A placeholder voids the entry that it replaces.
-            None => return is_rejected,
-            Some(tag::TASK_CREATE..=tag::TASK_HANDOFF) => return false,
-            Some(
-                tag::STOCK_RECEIVE..=tag::STOCK_ADJUST | tag::HANDOFF_OFFER..=tag::HANDOFF_CANCEL,
-            ) if !is_rejected && rows.selects_all_rows() => return true,
-            _ => {}
+/// Returns whether the entry `bytes` may affect the postings at `keys`, and inserts the undeclared rows that it
+/// probably needs.
+pub(super) fn select_rows(
+    bytes: &[u8],
+    is_rejected: bool,
+    keys: &Range<Vec<u8>>,
+    rows: &mut ReplayRows<'_>,
+) -> bool {
+    match bytes.first() {
+        // A placeholder voids the entry that it replaces.
+        None => return is_rejected,
+        Some(tag::TASK_CREATE..=tag::TASK_HANDOFF) => return false,
+        Some(tag::STOCK_RECEIVE..=tag::STOCK_ADJUST | tag::HANDOFF_OFFER..=tag::HANDOFF_CANCEL)
+            if !is_rejected && rows.selects_all_rows() =>
+        {
+            return true;
         }
-        let (key, mut is_relevant) = (&mut self.key, false);
-        // A malformed entry changes no row.
-        let result = visit_operations(bytes, |operation| {
-            let (needs_history, may_use_transit) = match &operation.action {
-                Action::Move(movement) => {
-                    (is_rejected, !matches!(movement.kind, MovementKind::Stock))
-                }
-                action => (true, matches!(action, Action::Decide(_))),
-            };
-            let is_complete = visit_stock_keys(operation, &mut |stock| {
-                key.clear();
-                key.push(ROW_HISTORY_TABLE);
-                Table::Stock.write_key(key, &stock.names());
-                let is_selected = rows.is_selected(&key[1..]);
-                is_relevant |=
-                    is_selected || (may_use_transit && is_site_selected(keys, stock.site));
-                if is_selected && needs_history {
-                    rows.insert_key(key);
-                    rows.insert_key(&key[1..]);
-                }
-            });
-            is_relevant |= !is_complete;
-        });
-        is_relevant && result.is_ok()
+        _ => {}
     }
+    let (key, mut is_relevant) = (&mut Vec::new(), false);
+    // A malformed entry changes no row.
+    let result = visit_operations(bytes, |operation| {
+        let (needs_history, may_use_transit) = match &operation.action {
+            Action::Move(movement) => (is_rejected, !matches!(movement.kind, MovementKind::Stock)),
+            action => (true, matches!(action, Action::Decide(_))),
+        };
+        let is_complete = visit_stock_keys(operation, &mut |stock| {
+            key.clear();
+            key.push(ROW_HISTORY_TABLE);
+            Table::Stock.write_key(key, &stock.names());
+            let is_selected = rows.is_selected(&key[1..]);
+            is_relevant |= is_selected || (may_use_transit && is_site_selected(keys, stock.site));
+            if is_selected && needs_history {
+                rows.insert_key(key);
+                rows.insert_key(&key[1..]);
+            }
+        });
+        is_relevant |= !is_complete;
+    });
+    is_relevant && result.is_ok()
 }
 
 pub(super) fn encode_log_key(entry: &OrderedEntry<'_>) -> [u8; 17] {

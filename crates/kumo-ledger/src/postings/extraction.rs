@@ -17,28 +17,29 @@ use crate::{StockEffect, tag};
 /// The row of a posting, the change of its shelf, and that of its balance.
 type Change<'a> = (StockKey<'a>, i64, i64);
 
-impl Replay<'_> {
-    pub(super) fn copy_conflict_rows(
-        &mut self,
-        operations: &[Operation<'_>],
-    ) -> Vec<(usize, Vec<u8>)> {
-        let mut closed_ids = std::collections::BTreeSet::new();
-        let copy_row = |(index, operation): (usize, &Operation<'_>)| {
-            let Action::Decide(decision) = &operation.action else {
-                return None;
-            };
-            if closed_ids.contains(&decision.id) {
-                return None;
-            }
-            if !matches!(decision.kind, DecisionKind::Amend(_)) {
-                closed_ids.insert(decision.id);
-            }
-            let slot = self.rows.resolve_key(&Conflict::encode_key(decision.id));
-            Some((index, self.rows.get(slot)?.to_vec()))
+/// Returns the row of each conflict that is open at a decision of `operations`, after the index of that operation.
+pub(super) fn copy_conflict_rows(
+    rows: &mut dyn Transaction,
+    operations: &[Operation<'_>],
+) -> Vec<(usize, Vec<u8>)> {
+    let mut closed_ids = std::collections::BTreeSet::new();
+    let copy_row = |(index, operation): (usize, &Operation<'_>)| {
+        let Action::Decide(decision) = &operation.action else {
+            return None;
         };
-        operations.iter().enumerate().filter_map(copy_row).collect()
-    }
+        if closed_ids.contains(&decision.id) {
+            return None;
+        }
+        if !matches!(decision.kind, DecisionKind::Amend(_)) {
+            closed_ids.insert(decision.id);
+        }
+        let slot = rows.resolve_key(&Conflict::encode_key(decision.id));
+        Some((index, rows.get(slot)?.to_vec()))
+    };
+    operations.iter().enumerate().filter_map(copy_row).collect()
+}
 
+impl Replay<'_> {
     pub(super) fn add_postings(
         &mut self,
         executed: &ExecutedEntry<'_>,

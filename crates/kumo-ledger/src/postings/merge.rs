@@ -15,6 +15,9 @@ use crate::Ledger;
 
 /// The number of equal runs that are merged into one.
 const MERGE_WIDTH: u64 = 4;
+/// That number for long runs, which a large merge or a rebuild writes in quick succession.
+const LONG_MERGE_WIDTH: u64 = 16;
+const MIN_LONG_ENTRY_COUNT: u64 = 100_000;
 /// A chunk ends after the posting that takes it past this size.
 const MAX_CHUNK_BYTES: usize = 32 << 10;
 
@@ -22,9 +25,13 @@ impl RunLengths {
     /// Returns the index from which the runs with `entry_counts` are due to be merged.
     pub(super) fn find_merge_start(&self, entry_counts: &[u64]) -> Option<usize> {
         (0..entry_counts.len()).find(|&index| {
+            let width = match entry_counts[index] >= MIN_LONG_ENTRY_COUNT {
+                true => LONG_MERGE_WIDTH,
+                false => MERGE_WIDTH,
+            };
             entry_counts[index] < self.sealed
                 && entry_counts[index..].iter().sum::<u64>()
-                    >= self.sealed.min(MERGE_WIDTH * entry_counts[index])
+                    >= self.sealed.min(width * entry_counts[index])
         })
     }
 }

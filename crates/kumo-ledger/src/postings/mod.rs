@@ -4,6 +4,7 @@
 //! runs, and a reader builds in memory whatever those lack. `docs/formats/posting-index.md` has the layout.
 
 mod batch;
+mod buffer;
 mod directory;
 mod diverted_receipts;
 mod extraction;
@@ -15,6 +16,7 @@ mod replay_rows;
 mod run;
 mod site;
 mod suffix;
+mod traced;
 
 use std::ops::Range;
 use std::path::Path;
@@ -35,6 +37,7 @@ use self::run::{Run, RunWriter, convert_io_error};
 pub(crate) use self::site::{
     CARRIED_BALANCE_TAG, CARRIED_COUNT_TAG, ExtractQuery, OMITTED_COUNTS_TAG, SiteIndex,
 };
+pub(crate) use self::traced::{apply_traced, needs_trace};
 use crate::rows::Table;
 
 /// The lengths of runs, in entries. All users of one directory must have the same.

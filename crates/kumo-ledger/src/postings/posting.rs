@@ -40,7 +40,20 @@ pub struct Header {
 }
 
 impl Header {
-    fn to_integers(self) -> [u64; 5] {
+    #[inline]
+    pub(super) fn from_integers(integers: [u64; 5]) -> Self {
+        let [position, checkpoint_index, timestamp, source, entry_index] = integers;
+        Self {
+            position,
+            checkpoint_index,
+            timestamp: timestamp as i64,
+            source,
+            entry_index,
+        }
+    }
+
+    #[inline]
+    pub(super) fn to_integers(self) -> [u64; 5] {
         [
             self.position,
             self.checkpoint_index,
@@ -160,6 +173,43 @@ impl DecisionDetails<'_> {
 }
 
 impl<'a> Posting<'a> {
+    /// Appends the postcard encoding to `output`, faster than the derived code.
+    #[inline]
+    pub(super) fn encode(&self, output: &mut Vec<u8>) {
+        let write_text = |output: &mut Vec<u8>, text: &[u8]| {
+            write_varint(output, text.len() as u64);
+            output.extend_from_slice(text);
+        };
+        write_varint(output, encode_zigzag(self.nominal_delta));
+        write_varint(output, self.missed_checkpoint_count);
+        write_varint(output, self.observed_counts);
+        write_text(output, self.lot);
+        output.extend_from_slice(&[self.type_tag, self.flags.0, self.outcome.0]);
+        write_varint(output, self.operation_index.into());
+        let integers = [
+            self.count_correction,
+            self.loss,
+            self.time_offset,
+            self.variance_time_offset,
+        ];
+        if integers == [0; 4] && self.counted.is_none() && self.decision.is_none() {
+            output.extend_from_slice(&[0; 6]);
+        } else {
+            postcard::to_extend(&(integers, self.counted, self.decision), &mut *output)
+                .expect("a vector accepts every write");
+        }
+        for text in [
+            self.reason,
+            self.operator,
+            self.note,
+            self.other_site,
+            self.shipment,
+        ] {
+            output.push(text.is_some().into());
+            text.inspect(|text| write_text(output, text));
+        }
+    }
+
     /// Reads the postcard encoding, faster than the derived code.
     #[inline(always)]
     pub fn decode(body: &'a [u8]) -> Result<Self, DecodeError> {
@@ -348,16 +398,9 @@ pub(super) fn iter_chunk(
             for integer in &mut integers {
                 *integer = integer.wrapping_add_signed(decode_zigzag(read_varint(&mut bytes)?));
             }
-            let ([position, checkpoint_index, timestamp, source, entry_index], length) =
-                (integers, read_varint(&mut bytes)?);
+            let length = read_varint(&mut bytes)?;
             Ok((
-                Header {
-                    position,
-                    checkpoint_index,
-                    timestamp: timestamp as i64,
-                    source,
-                    entry_index,
-                },
+                Header::from_integers(integers),
                 read_bytes(&mut bytes, length)?,
             ))
         })
@@ -491,7 +534,9 @@ mod tests {
             shipment: Some(b"shipment"),
         };
         for posting in [Posting::default(), full_posting] {
-            let body = codec::encode(&posting);
+            let (body, mut own_body) = (codec::encode(&posting), Vec::new());
+            posting.encode(&mut own_body);
+            assert_eq!(own_body, body);
             assert_eq!(
                 format!("{:?}", Posting::decode(&body).unwrap()),
                 format!("{posting:?}")

@@ -65,6 +65,21 @@ impl PostingIndex<'_> {
         self.get_runs().create_source_reader()
     }
 
+    /// Calls `visit` with a description of each posting and its source. Indexes of one history give the same texts.
+    pub fn describe_postings(&self, mut visit: impl FnMut(String)) -> Result<(), ViewError> {
+        let (mut items, mut start) = (self.create_item_reader(), self.keys.start.clone());
+        let sources = BTreeMap::from_iter(self.list_sources(0)?);
+        while let Some(key) = items.find_item_key(&start)? {
+            items.visit_postings(&key, |header, posting| {
+                let source = sources.get(&header.source).map(codec::encode);
+                visit(format!("{key:?} {header:?} {posting:?} {source:?}"));
+                Ok(())
+            })?;
+            start = [key, vec![0]].concat();
+        }
+        Ok(())
+    }
+
     /// Reads the rows after the last run, or after `next_run`.
     pub(super) fn create_row_reader<'b>(&'b self, next_run: Option<&'b Run>) -> RowReader<'b> {
         let runs = Vec::from_iter(next_run.into_iter().chain(self.iter_row_runs()));

@@ -10,14 +10,16 @@ use foldhash::{HashMap, HashSet};
 use kumo_clock::ClockEvidence;
 use kumo_log::{EntryId, PublicKey, codec};
 use kumo_view::{
-    Application, Conflict, Context, OrderedEntry, Reason, Transaction, ViewError, Writer,
+    Application, Conflict, Context, ExecutionTrace, OrderedEntry, Reason, Transaction, ViewError,
+    Writer,
 };
-use prefetch_index::prefetch_index;
 
 use super::batch::{Batch, encode_log_key};
-use super::merge::PostingWriter;
+use super::buffer::PostingBuffer;
+use super::extraction::copy_conflict_rows;
 use super::replay_rows::{PREFETCH_DISTANCE, ReplayRows};
 use super::run::{Run, RunWriter, convert_io_error};
+use super::traced::write_traced_rows;
 use super::{
     Header, ItemReader, Posting, PostingFlags, PostingIndex, Section, Source, get_item_key,
 };
@@ -26,11 +28,10 @@ use crate::rows::{StockRow, Table, decode_key};
 use crate::{Executor, Ledger, StockEffect, tag};
 
 /// A batch ends after the entry that takes its postings past this size. Each line of an entry repeats its note.
-const MAX_POSTING_BYTES: usize = 16 << 20;
+pub(super) const MAX_POSTING_BYTES: usize = 16 << 20;
 
 pub(super) struct Replay<'a> {
     index: &'a PostingIndex<'a>,
-    batch: &'a Batch,
     pub rows: ReplayRows<'a>,
     /// The header of the current entry's postings.
     pub header: Header,
@@ -38,15 +39,13 @@ pub(super) struct Replay<'a> {
     pub rules_version: u32,
     /// What the current decision records as the timestamp of its target.
     pub target_timestamp: Option<u64>,
-    /// Each posting's row, header, and range in `bodies`.
-    postings: Vec<(u32, Header, Range<usize>)>,
-    bodies: Vec<u8>,
+    pub postings: PostingBuffer,
     /// The current operation's losses that no posting has taken, by stock key.
     pub losses: HashMap<Vec<u8>, i64>,
     pub key_buffer: Vec<u8>,
-    /// A buffer for the current entry's operations.
-    operations: Vec<Operation<'a>>,
     sources: Vec<(u64, Source)>,
+    /// The timestamp of each entry of the batch, and a map of those.
+    pub entry_timestamps: Vec<(EntryId, i64)>,
     timestamps_ms: OnceCell<HashMap<EntryId, i64>>,
     /// The row and the time of each count of the batch.
     count_times: Vec<(u32, i64)>,
@@ -67,20 +66,33 @@ pub(super) struct ExecutedEntry<'a> {
     pub is_conflict: bool,
 }
 
+/// Replaces `operations` by those of `entry`. Returns false if it has no postings, since it is malformed or a known duplicate.
+pub(super) fn decode_posted_operations<'a>(
+    entry: &OrderedEntry<'a>,
+    operations: &mut Vec<Operation<'a>>,
+) -> bool {
+    let is_duplicate = (entry.outcome.reason()).is_some_and(|reason| {
+        !entry.is_applied_by_writer
+            && is_known_duplicate(entry.operation, reason, entry.rules_version)
+    });
+    operations.clear();
+    let push_operation = |operation: &Operation<'a>| operations.push(operation.clone());
+    !is_duplicate
+        && visit_operations_under(entry.rules_version, entry.operation, push_operation).is_ok()
+}
+
 impl<'a> Replay<'a> {
-    pub fn new(index: &'a PostingIndex<'a>, batch: &'a Batch, rows: ReplayRows<'a>) -> Self {
+    pub fn new(index: &'a PostingIndex<'a>, rows: ReplayRows<'a>, posting_count: usize) -> Self {
         Self {
             index,
-            batch,
             rows,
             header: Header::default(),
             rules_version: 0,
             target_timestamp: None,
-            postings: Vec::with_capacity(batch.slots.len()),
-            bodies: Vec::new(),
+            postings: PostingBuffer::with_capacity(posting_count),
             losses: HashMap::default(),
             key_buffer: Vec::new(),
-            operations: Vec::new(),
+            entry_timestamps: Vec::new(),
             sources: Vec::new(),
             timestamps_ms: OnceCell::new(),
             count_times: Vec::new(),
@@ -91,13 +103,15 @@ impl<'a> Replay<'a> {
     }
 
     /// Returns the position of the first entry that it omits because of [`MAX_POSTING_BYTES`], if any.
-    pub fn replay_batch(&mut self) -> Result<Option<u64>, ViewError> {
-        let (batch, mut writers) = (self.batch, HashMap::<PublicKey, Writer>::default());
+    pub fn replay_batch(&mut self, batch: &Batch) -> Result<Option<u64>, ViewError> {
+        let (mut writers, mut operations) = (HashMap::<PublicKey, Writer>::default(), Vec::new());
+        (self.entry_timestamps)
+            .extend((batch.entries.iter()).map(|item| (item.entry.id, item.entry.timestamp_ms)));
         let get_slots = |slots: &Range<u32>| &batch.slots[slots.start as usize..slots.end as usize];
         let mut later_items = batch.entries.iter().skip(PREFETCH_DISTANCE);
         let mut omitted_position = None;
         for (item, operation) in batch.entries.iter().zip(batch.operations.iter()) {
-            if self.bodies.len() > MAX_POSTING_BYTES {
+            if self.postings.count_body_bytes() > MAX_POSTING_BYTES {
                 omitted_position = Some(item.entry.position);
                 break;
             }
@@ -119,14 +133,14 @@ impl<'a> Replay<'a> {
                         .history
                         .describe_writer(entry.writer, entry.checkpoint_index)
                 });
-                self.replay_entry(entry, &entry.build_context(writer))?;
+                self.replay_entry(entry, &entry.build_context(writer), &mut operations)?;
             }
         }
         self.rows.failure.take().map_or(Ok(omitted_position), Err)
     }
 
     /// Sets the header, and starts a source if `entry` has `evidence` or its log has no source.
-    fn start_entry(
+    pub fn start_entry(
         &mut self,
         entry: &OrderedEntry<'_>,
         log_row: u32,
@@ -161,10 +175,12 @@ impl<'a> Replay<'a> {
         Ok(())
     }
 
-    fn replay_entry(
+    /// `operations` is a buffer.
+    fn replay_entry<'b>(
         &mut self,
-        entry: OrderedEntry<'a>,
+        entry: OrderedEntry<'b>,
         context: &Context<'_>,
+        operations: &mut Vec<Operation<'b>>,
     ) -> Result<(), ViewError> {
         self.rows.is_rejected_by_writer = entry.outcome.is_applied() && !entry.is_applied_by_writer;
         self.rules_version = entry.rules_version;
@@ -172,22 +188,11 @@ impl<'a> Replay<'a> {
         if self.rows.has_earlier_rules {
             return self.add_earlier_postings(&entry, context);
         }
-        if (entry.outcome.reason()).is_some_and(|reason| {
-            !entry.is_applied_by_writer
-                && is_known_duplicate(entry.operation, reason, entry.rules_version)
-        }) {
+        if !decode_posted_operations(&entry, operations) {
             return Ok(());
         }
-        let mut operations = std::mem::take(&mut self.operations);
-        operations.clear();
-        if visit_operations_under(entry.rules_version, entry.operation, |operation| {
-            operations.push(operation.clone())
-        })
-        .is_err()
-        {
-            return Ok(());
-        }
-        let (conflict_rows, mut effects) = (self.copy_conflict_rows(&operations), Vec::new());
+        let (conflict_rows, mut effects) =
+            (copy_conflict_rows(&mut self.rows, operations), Vec::new());
         if entry.outcome.is_applied() {
             let (index, failure) = (self.index, Cell::new(None));
             let is_receipt_posted = |id, operation_index, operation: &Operation<'_>| {
@@ -213,10 +218,8 @@ impl<'a> Replay<'a> {
                 conflict_rows: &conflict_rows,
                 is_conflict,
             },
-            &operations,
-        )?;
-        self.operations = operations;
-        Ok(())
+            operations,
+        )
     }
 
     /// Does what the view does if `entry` is rejected. Returns whether it is a conflict.
@@ -299,13 +302,8 @@ impl<'a> Replay<'a> {
         decision: &Posting<'_>,
         count_times: &[i64],
     ) -> Result<Option<i64>, ViewError> {
-        let timestamps_ms = self.timestamps_ms.get_or_init(|| {
-            self.batch
-                .entries
-                .iter()
-                .map(|item| (item.entry.id, item.entry.timestamp_ms))
-                .collect()
-        });
+        let timestamps_ms =
+            (self.timestamps_ms).get_or_init(|| self.entry_timestamps.iter().copied().collect());
         let timestamp_ms = match timestamps_ms.get(&id) {
             Some(&timestamp_ms) => Ok(Some(timestamp_ms)),
             None => self.index.history.find_timestamp_ms(id),
@@ -372,42 +370,18 @@ impl<'a> Replay<'a> {
     }
 
     pub fn push_posting(&mut self, stock_key: &[u8], posting: &Posting<'_>) {
-        let (row, start) = (self.rows.find_index(stock_key), self.bodies.len());
-        postcard::to_extend(posting, &mut self.bodies).expect("a vector accepts every write");
-        self.postings
-            .push((row, self.header, start..self.bodies.len()));
+        self.postings.push_posting(stock_key, self.header, posting);
     }
 
-    pub fn write_records(mut self, writer: &mut RunWriter<'_>) -> Result<(), ViewError> {
-        let (item_keys, ranks) = self.rows.rank_items();
-        let item_keys = Vec::from_iter(item_keys.iter());
-        // Each element has a rank and the index of a posting.
-        let mut order = Vec::from_iter(
-            (self.postings.iter().zip(0..))
-                .map(|(&(row, ..), index)| u64::from(ranks[row as usize]) << u32::BITS | index),
-        );
-        order.sort_unstable();
-        let get_index = |offset: usize| order[offset.min(order.len() - 1)] as u32 as usize;
-        let (mut posting_writer, mut key) =
-            (PostingWriter::default(), vec![Section::Postings as u8]);
-        let mut last_rank = None;
-        for (offset, element) in order.iter().enumerate() {
-            prefetch_index(&self.postings, get_index(offset + 2 * PREFETCH_DISTANCE));
-            prefetch_index(
-                &self.bodies,
-                self.postings[get_index(offset + PREFETCH_DISTANCE)].2.start,
-            );
-            let (_, header, range) = &self.postings[get_index(offset)];
-            let rank = (element >> u32::BITS) as usize;
-            if last_rank.replace(rank) != Some(rank) {
-                key.truncate(1);
-                key.extend_from_slice(item_keys[rank]);
-                posting_writer.select_item(writer, &key)?;
-            }
-            posting_writer.append_posting(writer, *header, &self.bodies[range.clone()])?;
-        }
-        posting_writer.finish_item(writer)?;
+    /// `traces` have the changed rows of the view's tables, unless the entries were executed.
+    pub fn write_records(
+        mut self,
+        writer: &mut RunWriter<'_>,
+        traces: &[ExecutionTrace],
+    ) -> Result<(), ViewError> {
+        self.postings.write_postings(writer)?;
         self.rows.write_changes(writer)?;
+        write_traced_rows(traces, &self.rows, writer)?;
         self.sources.iter().try_for_each(|(position, source)| {
             writer.push_record(
                 &Section::Sources.encode_key(&position.to_be_bytes()),

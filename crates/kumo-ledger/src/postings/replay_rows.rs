@@ -10,9 +10,9 @@ use prefetch_index::prefetch_index;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use super::MAX_RECENT_COUNTS;
 use super::batch::is_site_selected;
 use super::run::RunWriter;
-use super::{MAX_RECENT_COUNTS, Section};
 use crate::rows::{Table, TransitRow};
 
 /// By stock key: a [`RowHistory`].
@@ -79,6 +79,8 @@ pub(super) struct ReplayRows<'a> {
     pub has_earlier_rules: bool,
     /// Set for a replay that cannot read the postings before its start.
     pub keeps_all_count_times: bool,
+    /// Set if no entry is executed, so that the rows of the view's tables are not read.
+    pub has_only_own_tables: bool,
     rows: Vec<Row>,
     /// The hash and the index of each row.
     indexes: HashTable<(u32, u32)>,
@@ -99,6 +101,7 @@ impl<'a> ReplayRows<'a> {
             selected_keys,
             has_earlier_rules: false,
             keeps_all_count_times: false,
+            has_only_own_tables: false,
             rows: vec![Row {
                 is_loaded: true,
                 ..Row::default()
@@ -126,11 +129,20 @@ impl<'a> ReplayRows<'a> {
         let entry = entry.or_insert_with(|| {
             rows.push(Row {
                 key: SmallVec::from_slice(key),
+                // All rows of the table of logs are then inserted with their values.
+                is_loaded: self.has_only_own_tables && key[0] != ROW_HISTORY_TABLE,
                 ..Row::default()
             });
             (hash, rows.len() as u32 - 1)
         });
         entry.get().1
+    }
+
+    /// Inserts the row `key`, which has `value` in the base.
+    pub fn insert_loaded_row(&mut self, key: &[u8], value: Option<&[u8]>) {
+        let index = self.insert_key(key) as usize;
+        let row = &mut self.rows[index];
+        (row.is_loaded, row.value) = (true, value.map(SmallVec::from_slice));
     }
 
     /// Appends the result of [`Self::insert_key`] for each of `keys` to `indexes`.
@@ -174,21 +186,6 @@ impl<'a> ReplayRows<'a> {
 
     pub fn get_key(&self, index: u32) -> &[u8] {
         &self.rows[index as usize].key
-    }
-
-    /// Returns the item keys in ascending order, and for each row the index of its own.
-    pub fn rank_items(&mut self) -> (KeyList, Vec<u32>) {
-        self.sort_indexes();
-        let (mut keys, mut ranks, mut last_key) =
-            (KeyList::default(), vec![0; self.rows.len()], None);
-        for index in (0..self.rows.len()).map(|offset| self.get_sorted_index(offset)) {
-            let item_key = super::get_item_key(&self.rows[index].key);
-            if last_key.replace(item_key) != Some(item_key) {
-                keys.push(item_key);
-            }
-            ranks[index] = keys.len() as u32 - 1;
-        }
-        (keys, ranks)
     }
 
     pub fn selects_all_rows(&self) -> bool {
@@ -245,19 +242,11 @@ impl<'a> ReplayRows<'a> {
 
     pub fn write_changes(&mut self, writer: &mut RunWriter<'_>) -> Result<(), ViewError> {
         self.sort_indexes();
-        let (mut key, mut value) = (vec![Section::Rows as u8], Vec::new());
         for row in (0..self.rows.len())
             .map(|offset| &self.rows[self.get_sorted_index(offset)])
             .filter(|row| row.is_changed)
         {
-            key.truncate(1);
-            key.extend_from_slice(&row.key);
-            value.clear();
-            if let Some(bytes) = &row.value {
-                value.push(1);
-                value.extend_from_slice(bytes);
-            }
-            writer.push_record(&key, &value)?;
+            writer.push_row(&row.key, row.value.as_deref())?;
         }
         Ok(())
     }

@@ -61,6 +61,7 @@ pub(super) struct RunWriter<'a> {
     byte_count: u64,
     block: Vec<u8>,
     last_key: Vec<u8>,
+    record_buffer: Vec<u8>,
 }
 
 impl<'a> RunWriter<'a> {
@@ -79,6 +80,7 @@ impl<'a> RunWriter<'a> {
             byte_count: 0,
             block: Vec::new(),
             last_key: Vec::new(),
+            record_buffer: Vec::new(),
         })
     }
 
@@ -95,6 +97,22 @@ impl<'a> RunWriter<'a> {
         self.block.extend_from_slice(value);
         key.clone_into(&mut self.last_key);
         Ok(())
+    }
+
+    /// Appends the record of the row `key`. A `value` of `None` deletes it.
+    pub fn push_row(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<(), ViewError> {
+        let mut record = std::mem::take(&mut self.record_buffer);
+        record.clear();
+        record.push(super::Section::Rows as u8);
+        record.extend_from_slice(key);
+        if let Some(bytes) = value {
+            record.push(1);
+            record.extend_from_slice(bytes);
+        }
+        let (key, value) = record.split_at(1 + key.len());
+        let result = self.push_record(key, value);
+        self.record_buffer = record;
+        result
     }
 
     pub fn write_footer(mut self) -> io::Result<()> {
@@ -351,8 +369,15 @@ impl Cursor<'_> {
 
 #[inline]
 fn count_shared_bytes(first: &[u8], second: &[u8]) -> usize {
-    let pairs = first.iter().zip(second);
-    pairs.take_while(|(first, second)| first == second).count()
+    let mut length = 0;
+    for (first, second) in first.as_chunks().0.iter().zip(second.as_chunks().0) {
+        match u64::from_le_bytes(*first) ^ u64::from_le_bytes(*second) {
+            0 => length += size_of::<u64>(),
+            difference => return length + (difference.trailing_zeros() / u8::BITS) as usize,
+        }
+    }
+    let pairs = first[length..].iter().zip(&second[length..]);
+    length + pairs.take_while(|(first, second)| first == second).count()
 }
 
 pub(super) type RecordVisitor<'a> = dyn FnMut(&[u8], &[u8]) -> Result<bool, ViewError> + 'a;

@@ -54,7 +54,7 @@ enum Mode {
 }
 
 /// What one operation did to the balance of one stock row.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StockEffect {
     /// The operation's index in its batch.
     pub operation_index: usize,

@@ -3,6 +3,7 @@
 //! Every run is checked against a plain replay. `journal/views/views.md` and `journal/views/rebase.md` have results.
 
 mod fixture;
+mod hub;
 mod merge;
 mod rebase;
 mod reconcile;
@@ -21,6 +22,7 @@ static ALLOCATOR: kumo_node::Allocator = kumo_node::Allocator;
 
 #[derive(Parser)]
 enum Command {
+    Hub(hub::HubArguments),
     PrepareMerge(merge::PrepareArguments),
     Merge(merge::MergeArguments),
     Rebase(rebase::RebaseArguments),
@@ -32,6 +34,7 @@ enum Command {
 fn main() -> Result<()> {
     kumo_node::configure_allocator();
     match Command::parse() {
+        Command::Hub(arguments) => hub::run_hub(&arguments),
         Command::PrepareMerge(arguments) => merge::prepare_merge(&arguments),
         Command::Merge(arguments) => merge::run_merge(&arguments),
         Command::Rebase(arguments) => rebase::run_rebase(&arguments),

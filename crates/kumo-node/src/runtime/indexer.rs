@@ -9,7 +9,7 @@ use kumo_view::{ViewKind, ViewReader};
 use tokio::time::sleep;
 
 use super::background::BackgroundClient;
-use super::merge_pacing::{INDEXING_INTERVAL, LoadDetector, is_indexing_due};
+use super::merge_pacing::{POLL_INTERVAL, is_indexing_due};
 
 /// The pause after a failure, such as a full disk or history that is still being fetched.
 const RETRY_INTERVAL: Duration = Duration::from_secs(30);
@@ -72,12 +72,14 @@ pub(super) fn truncate_index(client: &BackgroundClient) -> io::Result<()> {
 /// Compacts the index, and extends it unless the reconciler's thread does.
 pub(super) async fn run_indexer(client: &BackgroundClient) {
     let (mut routes, mut indexer) = (client.shared.hub_route.subscribe(), Indexer::new(false));
-    let mut load = LoadDetector::default();
-    while routes
-        .wait_for(|route| route.confirmer_epoch.is_some())
-        .await
-        .is_ok()
-    {
+    let is_confirmer = |route: &kumo_replica::HubRoute| route.confirmer_epoch.is_some();
+    loop {
+        if !is_confirmer(&routes.borrow()) {
+            client.shared.view.set_trace_start(None);
+        }
+        if routes.wait_for(is_confirmer).await.is_err() {
+            return;
+        }
         let Ok(status) = client.fetch_backlog_status().await else {
             sleep(RETRY_INTERVAL).await;
             continue;
@@ -87,19 +89,14 @@ pub(super) async fn run_indexer(client: &BackgroundClient) {
             .view
             .read(ViewKind::Confirmed)
             .is_some_and(|reader| {
-                let (now, length) = (client.shared.clock.read_monotonic(), reader.length());
-                let pending_count = status.count_pending(length);
-                match client.is_reconciling.load(Ordering::Relaxed) {
-                    true => indexer.compact_index(client, &reader),
-                    false if load.poll(now, length, pending_count) => false,
-                    false => {
-                        indexer.compact_index(client, &reader)
-                            || indexer.run_due_step(client, &reader, pending_count)
-                    }
-                }
+                release_traces(client, &reader);
+                let pending_count = status.count_pending(reader.length());
+                indexer.compact_index(client, &reader)
+                    || (!client.is_reconciling.load(Ordering::Relaxed)
+                        && indexer.run_due_step(client, &reader, pending_count))
             });
         if !has_worked {
-            sleep(INDEXING_INTERVAL).await;
+            sleep(POLL_INTERVAL).await;
         }
     }
 }
@@ -153,6 +150,7 @@ impl Indexer {
             false
         });
         if has_extended {
+            release_traces(client, reader);
             super::allocator::release_thread_memory();
             if let Err(error) = record_indexed_chain(&data_path, reader.chain()) {
                 tracing::debug!(%error, "cannot record the indexed chain");
@@ -180,6 +178,12 @@ impl Indexer {
             false
         })
     }
+}
+
+/// Makes the view keep the execution traces that the index lacks, and no others.
+fn release_traces(client: &BackgroundClient, reader: &ViewReader) {
+    let indexed_length = count_unindexed(client, reader).map(|count| reader.length() - count);
+    client.shared.view.set_trace_start(indexed_length);
 }
 
 fn count_unindexed(client: &BackgroundClient, reader: &ViewReader) -> Option<u64> {

@@ -21,11 +21,7 @@ const LARGE_BATCH_ENTRIES: u64 = 1 << 17;
 /// The longest time without an observation while more than two such batches are pending.
 const LARGE_MERGE_INTERVAL: Duration = Duration::from_secs(5);
 /// The interval at which the index catches up without a merge.
-pub(super) const INDEXING_INTERVAL: Duration = Duration::from_secs(5);
-/// The rate of confirmation is measured over at least this time.
-const LOAD_SAMPLE_INTERVAL: Duration = Duration::from_secs(2);
-/// From this many entries per second on, a hub with four cores has few idle ones.
-const MIN_LOADED_RATE: f64 = 80_000.0;
+const INDEXING_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Paces the calls of [`Reconciler::observe_history`](kumo_view::Reconciler::observe_history).
 #[derive(Default)]
@@ -72,26 +68,6 @@ impl ObservationPacer {
     }
 }
 
-/// Detects a merge that the hubs' processors limit. Even at the lowest priority, the index then delays confirmation.
-#[derive(Default)]
-pub(super) struct LoadDetector {
-    /// A recent time, and the view's length then.
-    last_sample: Option<(Duration, u64)>,
-    is_fast: bool,
-}
-
-impl LoadDetector {
-    /// Returns whether the view, which now has `length` entries, grows quickly and has a large `pending_count` to go.
-    pub fn poll(&mut self, now: Duration, length: u64, pending_count: u64) -> bool {
-        let (time, last_length) = *self.last_sample.get_or_insert((now, length));
-        if now >= time + LOAD_SAMPLE_INTERVAL {
-            let rate = length.saturating_sub(last_length) as f64 / (now - time).as_secs_f64();
-            (self.last_sample, self.is_fast) = (Some((now, length)), rate >= MIN_LOADED_RATE);
-        }
-        self.is_fast && pending_count > 2 * LARGE_BATCH_ENTRIES
-    }
-}
-
 /// Whether to index some of `unindexed_count` confirmed entries, while `pending_count` are yet to be confirmed and the
 /// last batch was `elapsed` ago. `is_reconciling` says that this confirmer needs the index when the merge ends.
 pub(super) fn is_indexing_due(
@@ -127,19 +103,6 @@ mod tests {
             .filter(|&(now, count)| is_due(now, count))
             .map(|(_, count)| count)
             .collect()
-    }
-
-    #[test]
-    fn only_a_fast_merge_that_is_far_from_its_end_is_a_load() {
-        let list_loaded_counts = |entry_count| {
-            let mut detector = LoadDetector::default();
-            list_due_counts(entry_count, |now, count| {
-                detector.poll(now, entry_count - count, count)
-            })
-        };
-        let counts = list_loaded_counts(10_000_000);
-        assert_eq!((counts[0], counts[counts.len() - 1]), (9_200_000, 270_000));
-        assert_eq!(list_loaded_counts(1_000_000), [0; 0]);
     }
 
     #[test]

@@ -12,12 +12,17 @@ use crate::{Application, Digest, OutcomeCode, ViewError, rows::RowStack};
 pub(crate) struct BatchExecutor {
     executor: Executor,
     tracker: ChangeTracker,
+    /// If set, it gets the [`TraceRecord`](crate::TraceRecord) of each executed entry.
+    pub trace_records: Option<Vec<u8>>,
 }
 
 impl BatchExecutor {
     pub fn new(executor: Executor) -> Self {
-        let tracker = ChangeTracker::default();
-        Self { executor, tracker }
+        Self {
+            executor,
+            tracker: ChangeTracker::default(),
+            trace_records: None,
+        }
     }
 
     pub fn application(&self) -> &dyn Application {
@@ -82,6 +87,7 @@ impl BatchExecutor {
             return Ok(RowChanges::default());
         };
         executor.max_cached_bytes = limit.byte_count;
+        executor.is_tracing = self.trace_records.is_some();
         let loaded_bytes = executor.table.value_bytes();
         for (offset, &item) in items.iter().enumerate() {
             if executor.table.value_bytes().saturating_sub(loaded_bytes) > limit.byte_count {
@@ -102,6 +108,9 @@ impl BatchExecutor {
             let (context, payload) = batch.get_inputs(item);
             outcomes.push(executor.execute_entry(&context, payload, slots, base)?);
             executor.record_changes(&mut self.tracker);
+            if let Some(records) = &mut self.trace_records {
+                executor.write_trace_record(first_digest.length + offset as u64, records);
+            }
         }
         let table = &executor.table;
         Ok(self

@@ -9,8 +9,8 @@ use kumo_log::{LogId, Payload, PublicKey};
 
 use super::{ChangeTracker, KeyKind, SlotId, SlotTable, Value, transaction::SlotTransaction};
 use crate::{
-    Application, Conflict, Context, KeyList, Outcome, OutcomeCode, Preparation, Reason, ViewError,
-    WriterView,
+    Application, Conflict, Context, KeyList, Outcome, OutcomeCode, Preparation, Reason,
+    TraceRecord, ViewError, WriterView,
     requests::{self, Attempt, RequestCheck},
     rows::RowStack,
 };
@@ -117,10 +117,16 @@ pub(crate) struct Executor {
     pub revocation: Option<Arc<crate::revocation::ActiveRevocation>>,
     /// Where `table` keeps the values of an entry that has no limit on its writes, once they exceed `max_cached_bytes`.
     pub spill_directory: Option<Arc<std::path::Path>>,
+    /// Whether an entry that needs it runs [`Application::apply_traced`].
+    pub is_tracing: bool,
+    /// Whether the last executed entry is a conflict.
+    is_conflict: bool,
     application: Arc<dyn Application>,
     keys: DeclaredKeys,
     accesses: Vec<Access>,
     value_buffer: Vec<u8>,
+    /// What [`Application::apply_traced`] has written for the last executed entry, if that is applied.
+    trace_details: Vec<u8>,
 }
 
 impl Executor {
@@ -131,10 +137,13 @@ impl Executor {
             max_cached_bytes: usize::MAX,
             revocation: None,
             spill_directory: None,
+            is_tracing: false,
+            is_conflict: false,
             application,
             keys: DeclaredKeys::default(),
             accesses: Vec::new(),
             value_buffer: Vec::new(),
+            trace_details: Vec::new(),
         }
     }
 
@@ -179,6 +188,18 @@ impl Executor {
             .sum()
     }
 
+    /// Appends the record of the last executed entry, which has `position`, to `records`.
+    #[inline]
+    pub fn write_trace_record(&mut self, position: u64, records: &mut Vec<u8>) {
+        let record = TraceRecord {
+            position,
+            is_conflict: self.is_conflict,
+            details: &self.trace_details,
+        };
+        record.write_to(records);
+        self.trace_details.clear();
+    }
+
     /// Passes the writes of the last executed entry to `tracker`.
     #[inline]
     pub fn record_changes(&mut self, tracker: &mut ChangeTracker) {
@@ -195,6 +216,7 @@ impl Executor {
         base: &RowStack,
     ) -> Result<OutcomeCode, ViewError> {
         self.begin_accesses(declared);
+        self.is_conflict = false;
         let (bytes, writer_applied, request) = match payload {
             Payload::Operation {
                 bytes,
@@ -208,7 +230,8 @@ impl Executor {
         };
         let declared_count = self.accesses.len();
         let (is_revoked, rejection) = self.check_revocation(context);
-        let (application, mut transaction, _) = self.begin_transaction(context, base);
+        let is_traced = self.is_tracing && self.application.needs_trace(bytes);
+        let (application, mut transaction, buffer) = self.begin_transaction(context, base);
         transaction.is_rejected_by_writer = !writer_applied;
         let check = RequestCheck::new(
             application,
@@ -232,9 +255,16 @@ impl Executor {
             .or(attempt.and_then(|attempt| attempt.find_rejection(application, bytes, context)))
         {
             Some(reason) => Outcome::Rejected(reason),
+            None if is_traced => {
+                buffer.clear();
+                application.apply_traced(bytes, context, &mut transaction, buffer)
+            }
             None => application.apply(bytes, context, &mut transaction),
         };
         let mut outcome = transaction.finish(outcome)?;
+        if is_traced && outcome.is_applied() {
+            std::mem::swap(&mut self.trace_details, &mut self.value_buffer);
+        }
         let mut is_conflict = false;
         if !outcome.is_applied() {
             self.roll_back();
@@ -247,6 +277,7 @@ impl Executor {
                     self.record_rejection(context, bytes, reason, writer_applied, base)?
                         && duplicate.is_none();
                 if is_conflict {
+                    self.is_conflict = true;
                     self.insert_conflict(&Conflict::new(context, bytes, reason));
                 }
             }

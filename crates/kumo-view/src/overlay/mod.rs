@@ -578,9 +578,10 @@ impl Overlay {
             let count = count_matches(&mut self.window.iter_logs());
             (count, self.window.take_prefix(count))
         };
-        confirmed.adopt_entries(batch, &batch.order[outcomes.len()..][..count], changes);
-        let positions = position..position + count as u64;
+        let (start, positions) = (outcomes.len(), position..position + count as u64);
         outcomes.extend(positions.filter_map(|position| self.outcomes.get(position)));
+        let items = &batch.order[start..][..count];
+        confirmed.adopt_entries(batch, items, &outcomes[start..], changes);
         Ok(count > 0)
     }
 

@@ -53,7 +53,7 @@ pub fn open_view(
     let worker = ViewWorker {
         config,
         shared: shared.clone(),
-        confirmed: ConfirmedView::new(application.clone(), stores.confirmed),
+        confirmed: ConfirmedView::new(application.clone(), stores.confirmed, shared.traces.clone()),
         overlay: Overlay::new(application, stores.overlay, stores.file_system),
         needs_reload: true,
         legacy_rules_version: None,

@@ -210,6 +210,22 @@ impl Application for Accounts {
         execute_operation(operation, context, transaction).into()
     }
 
+    fn needs_trace(&self, operation: &[u8]) -> bool {
+        operation.first() == Some(&TAKE)
+    }
+
+    /// The details are the balance before the operation.
+    fn apply_traced(
+        &self,
+        operation: &[u8],
+        context: &Context<'_>,
+        transaction: &mut dyn Transaction,
+        details: &mut Vec<u8>,
+    ) -> Outcome {
+        details.extend(read_balance(transaction, Slot::declared(0)).to_le_bytes());
+        self.apply(operation, context, transaction)
+    }
+
     fn prepare(
         &self,
         operation: &[u8],

@@ -13,5 +13,6 @@ mod requests;
 mod scheduling;
 mod staging;
 mod threads;
+mod traces;
 mod world;
 mod write_lock;

@@ -6,8 +6,8 @@ use std::time::Duration;
 use kumo_clock::{Timestamp, WriterClock};
 use kumo_log::{EntryId, PublicKey};
 use kumo_view::{
-    ConfirmedHistory, EntryVisitor, HubClocks, OrderedEntry, OrderedHistory, Reconciler, ViewError,
-    Writer,
+    ConfirmedHistory, EntryVisitor, ExecutionTrace, HubClocks, OrderedEntry, OrderedHistory,
+    Reconciler, ViewError, Writer,
 };
 
 use super::writes::Write;
@@ -17,6 +17,8 @@ use super::{FIRST_PERIOD_RULES_VERSION, Fleet, Precheck, get_log_index, get_node
 struct HubHistory<'a> {
     fleet: &'a Fleet,
     checkpoint_count: usize,
+    /// Whether the checkpoint with an index has an execution trace.
+    is_traced: fn(usize) -> bool,
 }
 
 impl OrderedHistory for HubHistory<'_> {
@@ -69,6 +71,37 @@ impl OrderedHistory for HubHistory<'_> {
         )
     }
 
+    fn list_traces(&self, positions: Range<u64>) -> Vec<Range<u64>> {
+        (self.fleet.checkpoints.windows(2).enumerate())
+            .filter(|(index, _)| (self.is_traced)(*index))
+            .map(|(_, pair)| pair[0].chain.length..pair[1].chain.length)
+            .filter(|range| {
+                !range.is_empty() && positions.start <= range.start && range.end <= positions.end
+            })
+            .collect()
+    }
+
+    fn load_trace(&self, start: u64) -> Option<ExecutionTrace> {
+        let fleet = self.fleet;
+        let index =
+            (fleet.checkpoints).partition_point(|checkpoint| checkpoint.chain.length <= start) - 1;
+        let [before, after] = [index, index + 1].map(|index| &fleet.checkpoints[index]);
+        assert!(before.chain.length == start && (self.is_traced)(index));
+        let mut view = before.view.clone();
+        let trace = view.trace_entries(|view| {
+            for &(id, outcome) in &after.outcomes {
+                let writer = fleet.build_writer(fleet.logs[get_log_index(id)].node, &before.chain);
+                let bytes = fleet.get_entry(id).slice.entries.get_bytes(0);
+                assert_eq!(view.apply_entry(id, &writer, bytes).unwrap(), outcome);
+            }
+        });
+        assert!(
+            view.rows() == after.view.rows(),
+            "tracing has changed a row"
+        );
+        Some(trace)
+    }
+
     fn read_row(&self, key: &[u8]) -> Result<Option<Vec<u8>>, ViewError> {
         kumo_view::Rows::get(&self.fleet.checkpoints[self.checkpoint_count].view, key)
     }
@@ -81,7 +114,13 @@ impl OrderedHistory for HubHistory<'_> {
 
 impl Fleet {
     pub fn confirmed_order(&self) -> impl OrderedHistory {
+        self.get_traced_order(|_| false)
+    }
+
+    /// Like [`Self::confirmed_order`], with a trace for each checkpoint whose index `is_traced` accepts.
+    pub fn get_traced_order(&self, is_traced: fn(usize) -> bool) -> impl OrderedHistory {
         HubHistory {
+            is_traced,
             fleet: self,
             checkpoint_count: self.checkpoints.len() - 1,
         }
@@ -115,6 +154,7 @@ impl Fleet {
             order: &HubHistory {
                 fleet: self,
                 checkpoint_count,
+                is_traced: |_| false,
             },
             writer: &writer,
             data_directory: self.data_directory.path(),

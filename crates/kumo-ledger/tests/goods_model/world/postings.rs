@@ -79,6 +79,54 @@ impl World {
                     expected.values()
                 ));
             }
+            self.check_traced_postings()?;
+        }
+        Ok(())
+    }
+
+    /// Runs from execution traces have the postings of a replay, and the rows with which a replay can continue them.
+    fn check_traced_postings(&self) -> Result<(), String> {
+        let lengths = RunLengths {
+            min_stored: 1,
+            summarized: 1 << 10,
+            sealed: 1 << 11,
+            ..SHORT_RUNS
+        };
+        let list_postings = |is_traced, max_batch| {
+            let (order, directory) = (
+                self.fleet.get_traced_order(is_traced),
+                tempfile::tempdir().unwrap(),
+            );
+            let (lengths, mut postings) = (
+                RunLengths {
+                    max_batch,
+                    ..lengths
+                },
+                Vec::new(),
+            );
+            let request = IndexRequest {
+                history: &order,
+                data_directory: directory.path(),
+                lengths,
+                keys: encode_key_range(&[]),
+                end: order.length(),
+                cancellation: &false.into(),
+            };
+            (request.read_index(|index| index.describe_postings(|text| postings.push(text))))
+                .unwrap();
+            postings
+        };
+        let expected = list_postings(|_| false, 512);
+        for (name, actual) in [
+            ("all", list_postings(|_| true, 512)),
+            ("some", list_postings(|index| index % 5 != 2, 8)),
+        ] {
+            if actual != expected {
+                let pair = actual.iter().zip(&expected).find(|pair| pair.0 != pair.1);
+                return Err(format!(
+                    "with traces of {name} checkpoints, the postings differ: {pair:?}"
+                ));
+            }
         }
         Ok(())
     }
