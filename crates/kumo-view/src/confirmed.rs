@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Application, ConfirmedCapture, Digest, ExecutionTrace, OutcomeCode, ViewError,
-    execution::{BatchExecutor, ExecutionLimit, Executor, OrderedBatch, RowChanges},
+    execution::{BatchExecutor, ExecutionLimit, Executor, OrderedBatch, PreloadedRows, RowChanges},
     receipt_index,
     rows::{Layer, LayerList, METADATA_KEY, RowStack},
     snapshot::{ChangedRanges, ViewChanges},
@@ -96,6 +96,8 @@ pub(crate) struct ConfirmedView {
     changed_ranges: Arc<Mutex<ChangedRanges>>,
     /// The changes since [`Self::start_recording`], unless they have exceeded their memory limit.
     recording: Option<ViewChanges>,
+    /// The changes since [`Self::begin_preload`], oldest first.
+    preload_changes: Option<Vec<Arc<Layer>>>,
     traces: Arc<Mutex<TraceQueue>>,
     /// The start and the records of the trace that the next [`Self::push_changes`] completes.
     pending_trace: Option<(u64, Vec<u8>)>,
@@ -114,6 +116,7 @@ impl ConfirmedView {
         Self {
             traces,
             pending_trace: None,
+            preload_changes: None,
             spill_directory: store.get_spill_directory(),
             store: StoreOwner::new(store),
             flushing_count: 0,
@@ -139,7 +142,7 @@ impl ConfirmedView {
         (self.flushing_count, self.flushed_replay_cost) = (0, self.replay_cost);
         self.changed_ranges.lock().record_replacement();
         (self.layers, self.recording) = (LayerList::default(), None);
-        self.pending_trace = None;
+        (self.pending_trace, self.preload_changes) = (None, None);
         self.traces.lock().clear();
         self.drop_cache();
         let metadata = self.store.snapshot().get(METADATA_KEY)?;
@@ -205,6 +208,26 @@ impl ConfirmedView {
         self.uncached_rows = None;
     }
 
+    /// Returns the rows from which to fill the argument of [`Self::finish_preload`].
+    pub fn begin_preload(&mut self) -> RowStack {
+        self.preload_changes = Some(Vec::new());
+        self.build_stack()
+    }
+
+    /// Brings `rows` up to date, and makes them the cache.
+    pub fn finish_preload(&mut self, rows: Option<PreloadedRows>) {
+        if let Some((mut rows, layers)) = rows.zip(self.preload_changes.take()) {
+            (layers.iter()).for_each(|layer| rows.table.update_slots(layer));
+            self.executor.install_rows(rows);
+            self.uncached_rows = None;
+        }
+    }
+
+    /// Whether the cache was preloaded for the next entry.
+    pub fn is_preloaded(&self) -> bool {
+        self.executor.is_preloaded(self.point.digest.length)
+    }
+
     /// Executes the entries of `batch` from offset `outcomes.len()` on, and appends their outcomes. The
     /// caller passes the result to [`push_changes`](Self::push_changes), and drops the cache if `limit` has left
     /// entries unexecuted.
@@ -254,17 +277,14 @@ impl ConfirmedView {
         let table = self.executor.table_mut();
         let is_cached = changes.layer.row_count() <= MAX_CACHED_ADOPTION_ROWS;
         self.uncached_rows.take_if(|_| !is_cached);
-        if is_cached || table.slot_count() > 0 {
+        if is_cached {
             for (key, value) in changes.layer.iter() {
-                let slot = match is_cached {
-                    true => Some(table.intern_loaded_key(key, || None::<&[u8]>)),
-                    false => table.find_slot(key),
-                };
-                if let Some(slot) = slot {
-                    let value = table.store_value(value);
-                    table.set_value(slot, value);
-                }
+                let slot = table.intern_loaded_key(key, || None::<&[u8]>);
+                let value = table.store_value(value);
+                table.set_value(slot, value);
             }
+        } else if table.slot_count() > 0 {
+            table.update_slots(&changes.layer);
         }
         self.push_changes(changes);
     }
@@ -277,6 +297,9 @@ impl ConfirmedView {
         if let Some((start, records)) = self.pending_trace.take().filter(|trace| trace.0 < end) {
             let trace = ExecutionTrace::from_layer(start..end, records, layer.clone());
             (self.traces.lock()).push_trace(trace, self.spill_directory.as_ref());
+        }
+        if let Some(layers) = &mut self.preload_changes {
+            layers.push(layer.clone());
         }
         (self.recording)
             .take_if(|recording| !recording.record_layer(layer.clone(), changes.restored_keys));

@@ -7,7 +7,7 @@ use kumo_store::{HistoryReader, StoreError};
 
 use crate::{
     Application, ViewError, Writer,
-    execution::{CHUNK_ENTRY_COUNT, DeclaredKeys, OrderedBatch},
+    execution::{OrderedBatch, PreloadedRows},
 };
 
 /// The confirmed checkpoints that a node stores.
@@ -65,8 +65,6 @@ pub(crate) struct LoadedCheckpoint {
     pub checkpoint: Checkpoint,
     slices: Vec<Slice>,
     order: Vec<EntryLocation>,
-    /// The keys of the first entries, in chunks.
-    declared_keys: Vec<DeclaredKeys>,
 }
 
 impl LoadedCheckpoint {
@@ -76,7 +74,6 @@ impl LoadedCheckpoint {
             order: order_checkpoint(&checkpoint, &slices),
             checkpoint,
             slices,
-            declared_keys: Vec::new(),
         })
     }
 
@@ -88,28 +85,22 @@ impl LoadedCheckpoint {
         (self.slices.iter().map(|slice| slice.entries.byte_count())).sum()
     }
 
-    /// Lists the keys that execution would otherwise list, unless `chain` lacks one of the logs.
-    pub fn declare_keys(&mut self, application: &dyn Application, chain: &ChainState) {
+    /// The position of the first entry.
+    pub fn find_start(&self) -> Option<u64> {
+        (self.checkpoint.confirmed_length).checked_sub(self.order.len() as u64)
+    }
+
+    /// Appends the entries to `rows`. Returns `None` if `chain` lacks one of the logs.
+    pub fn push_entries(
+        &self,
+        rows: &mut PreloadedRows,
+        application: &dyn Application,
+        chain: &ChainState,
+    ) -> Option<()> {
         let get_writer = |slice: &Slice| Some(chain.logs().get(&slice.log)?.header.writer);
-        let Some(writers) = Option::<Vec<_>>::from_iter(self.slices.iter().map(get_writer)) else {
-            return;
-        };
-        let get_payload = |&EntryLocation { slice, offset }: &EntryLocation| {
-            let (writer, slice) = (&writers[slice as usize], &self.slices[slice as usize]);
-            (
-                writer,
-                slice.log,
-                slice.entries.get_content(offset as usize).payload,
-            )
-        };
-        let mut keys = DeclaredKeys::default();
-        let declare_chunk = |chunk: &[EntryLocation]| {
-            keys.declare_keys(application, chunk.iter().map(get_payload));
-            // The copy has no spare capacity.
-            keys.clone()
-        };
-        self.declared_keys =
-            Vec::from_iter(self.order.chunks(CHUNK_ENTRY_COUNT).map(declare_chunk));
+        let writers = Option::<Vec<_>>::from_iter(self.slices.iter().map(get_writer))?;
+        rows.push_entries(application, (&self.slices, &writers), &self.order);
+        Some(())
     }
 }
 
@@ -120,14 +111,13 @@ impl OrderedBatch {
         loaded: LoadedCheckpoint,
         chain: &ChainState,
     ) -> Result<Checkpoint, DecodeError> {
+        let start = loaded.find_start();
         let LoadedCheckpoint {
             checkpoint,
             slices,
             order,
-            declared_keys,
         } = loaded;
         self.last_checkpoint_index = checkpoint.index;
-        let start = checkpoint.confirmed_length.checked_sub(order.len() as u64);
         if self.order.is_empty() {
             self.start = start.unwrap_or_default();
         }
@@ -143,8 +133,6 @@ impl OrderedBatch {
             let writer = Writer::from_chain(chain, key, checkpoint.index);
             self.writers.push(writer);
         }
-        let offsets = (self.order.len()..).step_by(CHUNK_ENTRY_COUNT);
-        self.declared_keys.extend(offsets.zip(declared_keys));
         let first_slice = self.slices.len() as u32;
         if first_slice == 0 {
             self.order = order;
@@ -175,7 +163,6 @@ impl OrderedBatch<PublicKey> {
             writers: entries.writers,
             slices: entries.slices,
             order: entries.order,
-            declared_keys: Default::default(),
         })
     }
 }

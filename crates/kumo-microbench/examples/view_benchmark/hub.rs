@@ -2,14 +2,15 @@
 
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::path::PathBuf;
-use std::sync::Arc;
-use std::time::Duration;
+use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use kumo_ledger::postings::{IndexRequest, RunLengths, encode_key_range, extend_index};
 use kumo_order::TailSnapshot;
 use kumo_store::{DiskFileSystem, Storage, StorageConfig};
-use kumo_view::{ViewConfig, ViewKind};
+use kumo_view::{LoadJob, StoreJob, ViewConfig, ViewKind};
+use rustix::time::{ClockId, clock_gettime};
 
 use crate::fixture::{History, read_cpu_ms, read_memory_mib, read_process_counter};
 use crate::{open_disk_view, run_until_idle};
@@ -27,6 +28,9 @@ pub struct HubArguments {
     /// Prints a hash of all postings.
     #[arg(long)]
     hash_postings: bool,
+    /// Loads each checkpoint on the thread of the view.
+    #[arg(long)]
+    no_read_ahead: bool,
     /// Omits the index.
     #[arg(long)]
     view_only: bool,
@@ -62,6 +66,14 @@ pub fn run_hub(arguments: &HubArguments) -> Result<()> {
         ..ViewConfig::default()
     };
     let (handle, mut worker) = open_disk_view(directory, config, &history)?;
+    let (load_sender, load_jobs) = mpsc::channel();
+    std::thread::spawn(move || load_jobs.iter().for_each(LoadJob::run));
+    if !arguments.no_read_ahead {
+        worker.set_load_runner(move |job| drop(load_sender.send(job)));
+    }
+    let (store_sender, store_jobs) = mpsc::channel();
+    std::thread::spawn(move || store_jobs.iter().for_each(|job: StoreJob| job.run()));
+    worker.set_job_runner(move |job| drop(store_sender.send(job)));
     handle.set_trace_start((!arguments.no_traces).then_some(0));
     let first_index = reader.find_checkpoint_index(arguments.start)?;
     let first_chain = reader.read_chain_state(first_index.context("--start is too large")?)?;
@@ -114,11 +126,15 @@ fn measure_stage(
     run_stage: impl FnOnce() -> Result<()>,
 ) -> Result<()> {
     let (start_ms, start_bytes) = (read_cpu_ms(), read_process_counter("io", "wchar")?);
+    let (start, process_start) = (Instant::now(), clock_gettime(ClockId::ProcessCPUTime));
     run_stage()?;
-    let cpu_ms = read_cpu_ms() - start_ms;
+    let process_time = Duration::try_from(clock_gettime(ClockId::ProcessCPUTime) - process_start)?;
+    let per_entry = |seconds: f64| seconds * 1e6 / entry_count as f64;
     println!(
-        "{name}: {cpu_ms:.0} ms of CPU, {:.2} µs per entry; wrote {:.0} MB; peak RSS {:.0} MiB",
-        cpu_ms * 1e3 / entry_count as f64,
+        "{name}, µs per entry: {:.2} on its thread, {:.2} on all, {:.2} elapsed; wrote {:.0} MB; peak RSS {:.0} MiB",
+        per_entry((read_cpu_ms() - start_ms) / 1e3),
+        per_entry(process_time.as_secs_f64()),
+        per_entry(start.elapsed().as_secs_f64()),
         (read_process_counter("io", "wchar")? - start_bytes) / 1e6,
         read_memory_mib("VmHWM")?,
     );

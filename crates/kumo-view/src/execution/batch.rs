@@ -1,11 +1,8 @@
 //! A range of the order, with everything that executing it needs.
 
-use std::collections::BTreeMap;
-
 use kumo_log::{EntryFields, EntryId, Payload, Slice};
 use kumo_order::EntryLocation;
 
-use super::DeclaredKeys;
 use crate::{Context, Writer, digest::EntryHash};
 
 /// Consecutive entries of the order.
@@ -20,8 +17,6 @@ pub(crate) struct OrderedBatch<W = Writer> {
     pub writers: Vec<W>,
     /// The location of each entry, by position.
     pub order: Vec<EntryLocation>,
-    /// The keys of some entries, by the offset of the first in `order`.
-    pub declared_keys: BTreeMap<usize, DeclaredKeys>,
 }
 
 impl<W> Default for OrderedBatch<W> {
@@ -32,7 +27,6 @@ impl<W> Default for OrderedBatch<W> {
             slices: Vec::new(),
             writers: Vec::new(),
             order: Vec::new(),
-            declared_keys: BTreeMap::new(),
         }
     }
 }
@@ -45,7 +39,6 @@ impl<W> OrderedBatch<W> {
             slices: self.slices,
             writers: self.writers.into_iter().map(map).collect(),
             order: self.order,
-            declared_keys: self.declared_keys,
         }
     }
 

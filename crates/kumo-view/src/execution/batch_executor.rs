@@ -4,14 +4,18 @@ use kumo_order::EntryLocation;
 
 use super::{
     CHUNK_ENTRY_COUNT, ChangeTracker, DeclaredSlots, ExecutionLimit, Executor, OrderedBatch,
-    PREFETCH_DISTANCE, RowChanges, SlotTable,
+    PREFETCH_DISTANCE, PreloadedRows, ResolvedEntries, RowChanges, SlotTable,
 };
 use crate::{Application, Digest, OutcomeCode, ViewError, rows::RowStack};
+
+const MAX_TESTED_SLOTS_PER_ENTRY: usize = 64;
 
 /// Its table has the current value of every key that its batches used.
 pub(crate) struct BatchExecutor {
     executor: Executor,
     tracker: ChangeTracker,
+    /// Entries whose declared keys are in the table already.
+    resolved: ResolvedEntries,
     /// If set, it gets the [`TraceRecord`](crate::TraceRecord) of each executed entry.
     pub trace_records: Option<Vec<u8>>,
 }
@@ -21,6 +25,7 @@ impl BatchExecutor {
         Self {
             executor,
             tracker: ChangeTracker::default(),
+            resolved: ResolvedEntries::default(),
             trace_records: None,
         }
     }
@@ -41,6 +46,17 @@ impl BatchExecutor {
         *self = Self::new(self.executor.clone_empty());
     }
 
+    /// Replaces the table by that of `rows`. The caller then writes the later changes of its rows to it.
+    pub fn install_rows(&mut self, rows: PreloadedRows) {
+        self.clear_table();
+        (self.executor.table, self.resolved) = (rows.table, rows.entries);
+    }
+
+    /// Whether the table was preloaded for the entry at `position`.
+    pub fn is_preloaded(&self, position: u64) -> bool {
+        self.resolved.find_offset(position, 1).is_some()
+    }
+
     /// Executes the entries of `batch` from offset `outcomes.len()` on, appends their outcomes, and appends them
     /// to the order of `digest`. Keys that the table lacks are read from `base`.
     ///
@@ -55,36 +71,33 @@ impl BatchExecutor {
     ) -> Result<RowChanges, ViewError> {
         let (executor, items) = (&mut self.executor, &batch.order[outcomes.len()..]);
         let (items, first_digest) = (&items[..items.len().min(limit.entry_count)], *digest);
-        let mut declared = DeclaredSlots::with_capacity(items.len());
-        executor.table.reserve_slots(items.len() * 2 / 3);
-        let (mut start, end) = (outcomes.len(), outcomes.len() + items.len());
-        while start < end {
-            let keys = (batch.declared_keys.get(&start))
-                .filter(|keys| start + keys.count_entries() <= end);
-            let next_start = batch.declared_keys.range(start + 1..end).next();
-            let chunk_end = match keys {
-                Some(keys) => start + keys.count_entries(),
-                None => next_start.map_or(end, |(offset, _)| *offset),
-            };
-            let chunk = &batch.order[start..chunk_end.min(start + CHUNK_ENTRY_COUNT)];
-            for &item in chunk {
-                digest.push_entry(batch.compute_hash(item));
+        let (mut own_slots, resolved) = (DeclaredSlots::default(), &self.resolved);
+        let (declared, first_offset, sorted) = match resolved
+            .find_offset(digest.length, items.len())
+        {
+            Some(offset) => {
+                let hashes = &resolved.hashes[offset..][..items.len()];
+                hashes.iter().for_each(|&hash| digest.push_entry(hash));
+                // A few changed slots are sorted sooner than all are tested.
+                let is_large =
+                    items.len() * MAX_TESTED_SLOTS_PER_ENTRY >= resolved.sorted_slots.len();
+                let sorted = if is_large {
+                    &resolved.sorted_slots[..]
+                } else {
+                    &[]
+                };
+                (&resolved.slots, offset, sorted.to_vec())
             }
-            let get_payload = |&item: &EntryLocation| {
-                let writer = &batch.writers[item.slice as usize];
-                (&writer.key, batch.get_id(item).log, batch.get_payload(item))
-            };
-            match keys {
-                Some(keys) => keys.intern_keys(&mut executor.table, &mut declared),
-                None => executor.declare_slots(chunk.iter().map(get_payload), &mut declared),
+            None => {
+                resolve_entries(executor, batch, items, digest, &mut own_slots);
+                let Some(sorted) =
+                    (executor.table).load_new_slots(base, limit.byte_count, items.len() <= 1)?
+                else {
+                    *digest = first_digest;
+                    return Ok(RowChanges::default());
+                };
+                (&own_slots, 0, sorted)
             }
-            start += chunk.len();
-        }
-        let Some(sorted) =
-            (executor.table).load_new_slots(base, limit.byte_count, items.len() <= 1)?
-        else {
-            *digest = first_digest;
-            return Ok(RowChanges::default());
         };
         executor.max_cached_bytes = limit.byte_count;
         executor.is_tracing = self.trace_records.is_some();
@@ -99,12 +112,12 @@ impl BatchExecutor {
             }
             if offset % PREFETCH_DISTANCE == 0 {
                 let get_group = |number| {
-                    let start = offset + number * PREFETCH_DISTANCE;
+                    let start = first_offset + offset + number * PREFETCH_DISTANCE;
                     declared.get_slots(start..start + PREFETCH_DISTANCE)
                 };
                 executor.table.prefetch_groups(get_group(1), get_group(2));
             }
-            let slots = declared.iter_slots(offset);
+            let slots = declared.iter_slots(first_offset + offset);
             let (context, payload) = batch.get_inputs(item);
             outcomes.push(executor.execute_entry(&context, payload, slots, base)?);
             executor.record_changes(&mut self.tracker);
@@ -116,5 +129,25 @@ impl BatchExecutor {
         Ok(self
             .tracker
             .take_changes(table, sorted, |slot| table.get_value(slot)))
+    }
+}
+
+/// Appends the entries of `batch` at `items` to the order of `digest`, and sets `declared` to their slots.
+fn resolve_entries(
+    executor: &mut Executor,
+    batch: &OrderedBatch,
+    items: &[EntryLocation],
+    digest: &mut Digest,
+    declared: &mut DeclaredSlots,
+) {
+    *declared = DeclaredSlots::with_capacity(items.len());
+    executor.table.reserve_slots(items.len() * 2 / 3);
+    for chunk in items.chunks(CHUNK_ENTRY_COUNT) {
+        let payloads = chunk.iter().map(|&item| {
+            digest.push_entry(batch.compute_hash(item));
+            let writer = &batch.writers[item.slice as usize];
+            (&writer.key, batch.get_id(item).log, batch.get_payload(item))
+        });
+        executor.declare_slots(payloads, declared);
     }
 }

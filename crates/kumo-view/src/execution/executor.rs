@@ -23,7 +23,7 @@ pub(crate) struct Access {
 }
 
 /// The declared keys of consecutive entries.
-#[derive(Clone, Default)]
+#[derive(Default)]
 pub(crate) struct DeclaredKeys {
     keys: KeyList,
     ends: Vec<u32>,
@@ -48,10 +48,6 @@ impl DeclaredKeys {
             }
             self.ends.push(self.keys.len() as u32);
         }
-    }
-
-    pub fn count_entries(&self) -> usize {
-        self.ends.len()
     }
 
     /// Interns the keys in `table`, and appends their slots to `declared`.

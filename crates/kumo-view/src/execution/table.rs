@@ -15,7 +15,7 @@ use super::{Access, PREFETCH_DISTANCE, index::SlotIndex, sort::sort_by_key_bytes
 use crate::{
     AdditiveHash, Conflict, KeyList, Rows, ViewError,
     application::is_application_key,
-    rows::{RowStack, SEQUENCE_PREFIX, WAIVED_PREFIX},
+    rows::{Layer, RowStack, SEQUENCE_PREFIX, WAIVED_PREFIX},
 };
 
 /// The index of a slot in its [`SlotTable`].
@@ -351,6 +351,24 @@ impl SlotTable {
             }
         });
         result.map(|()| slot)
+    }
+
+    /// Gives each slot that `layer` has a row for its value.
+    pub fn update_slots(&mut self, layer: &Layer) {
+        let hashes = Vec::from_iter(layer.iter().map(|(key, _)| self.hash_key(key)));
+        for (index, (key, value)) in layer.iter().enumerate() {
+            let get_hash = |count| hashes.get(index + count * PREFETCH_DISTANCE).copied();
+            get_hash(3).inspect(|&hash| self.index.prefetch_buckets(hash));
+            self.prefetch_state(get_hash(2).map(|hash| self.index.guess_slot(hash)));
+            get_hash(1).inspect(|&hash| self.prefetch_key(self.index.guess_slot(hash)));
+            if let Ok(slot) = self
+                .index
+                .find(hashes[index], |slot| self.get_key(slot) == key)
+            {
+                let value = self.store_value(value);
+                self.set_value(slot, value);
+            }
+        }
     }
 
     pub fn find_slot(&self, key: &[u8]) -> Option<SlotId> {

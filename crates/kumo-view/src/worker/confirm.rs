@@ -157,6 +157,9 @@ impl ViewWorker {
         let end = legacy_end.map_or(end, |count| end.min(count));
         let (mut batch, mut byte_count) = (CheckpointBatch::default(), 0);
         let is_sweeping = (self.confirmed.build_stack().get(SWEEP_CURSOR_KEY)?).is_some();
+        let loaded_count = self.collect_read_ahead(first_index);
+        // A batch has either preloaded rows for all of its entries, or none.
+        let end = loaded_count.map_or(end, |count| end.min(first_index + count));
         for index in first_index..end {
             let loaded = self.read_ahead.take_checkpoint(&self.shared, index)?;
             let entry_count = loaded.count_entries();

@@ -166,7 +166,10 @@ impl ViewWorker {
 
     /// Keeps the confirmed view within its budgets, between batches.
     pub(super) fn enforce_budgets(&mut self, now: Duration) -> Result<(), ViewError> {
-        if self.confirmed.cache_bytes() > self.compute_cache_budget() {
+        let preload_bytes =
+            self.config.execution_bytes * usize::from(self.confirmed.is_preloaded());
+        if self.confirmed.cache_bytes() > self.compute_cache_budget().saturating_add(preload_bytes)
+        {
             self.confirmed.drop_cache();
         }
         if self.confirmed.unflushed_bytes() / 2 > self.config.unflushed_bytes {

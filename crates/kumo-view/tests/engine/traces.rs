@@ -72,8 +72,17 @@ fn traces_have_the_records_and_the_rows_of_the_reference() {
         let ranges = check_traces(&reader);
         let entry_count: u64 = ranges.iter().map(|range| range.end - range.start).sum();
         assert_eq!(entry_count, 1000);
-        let traces = Vec::from_iter(ranges.iter().flat_map(|range| reader.load_trace(range.start)));
-        let records = || traces.iter().flat_map(ExecutionTrace::iter_records).flatten();
+        let traces = Vec::from_iter(
+            ranges
+                .iter()
+                .flat_map(|range| reader.load_trace(range.start)),
+        );
+        let records = || {
+            traces
+                .iter()
+                .flat_map(ExecutionTrace::iter_records)
+                .flatten()
+        };
         assert!(records().any(|record| record.is_conflict));
         assert!(records().any(|record| !record.details.is_empty()));
 
