@@ -167,7 +167,7 @@ pub fn read_all_pages(node: &TestNode, path: &str) -> Vec<Value> {
     }
 }
 
-/// Returns the path of the first run of the posting index, once that is current.
+/// Returns the path of the first run of the posting index, once that is current and no merge is due for that run.
 fn wait_for_index_file(hub: &TestNode) -> std::path::PathBuf {
     let (directory, mut names) = (hub.data_directory().join("data/posting-index"), Vec::new());
     wait_until("the hub has indexed its history", || {
@@ -179,10 +179,10 @@ fn wait_for_index_file(hub: &TestNode) -> std::path::PathBuf {
             .map(|entry| entry.file_name().into_string().unwrap())
             .collect();
         names.sort();
-        names
-            .last()
-            .and_then(|name| name.split(['-', '.']).nth(1)?.parse().ok())
-            .is_some_and(|end: u64| end > 65_536 - 1024)
+        let parse_end = |name: &String| name.split(['-', '.']).nth(1)?.parse::<u64>().ok();
+        let [first_end, end] = [names.first(), names.last()].map(|name| parse_end(name?));
+        (first_end.zip(end))
+            .is_some_and(|(first_end, end)| end > 65_536 - 1024 && end < 4 * first_end)
     });
     directory.join(&names[0])
 }
