@@ -53,6 +53,8 @@ impl Benchmark {
         self.write_initial_stock().await?;
         let mut departure = Departure::new(cluster.get_client(0), &self.saved).await?;
         let (replayed, length) = (departure.clone(), departure.digest.length);
+        // The replay reads the history from every hub.
+        (cluster.wait_for_confirmed_length(cluster.list_hubs(), length)).await?;
         let (verification, ()) = tokio::try_join!(
             replayed.replay_history(cluster),
             self.connect_devices(&mut departure)
