@@ -37,6 +37,7 @@ directory and give it a line here. `scripts/check_links.py` checks that.
 - [What the merge costs a tablet](merge/tablet-costs.md)
 - [The merge with 150 camps on their own links](merge/headline-0.3.0.md)
 - [Hubs with ten times the fleet](merge/large-fleet.md)
+- [The return of ten times the fleet](merge/ten-times.md): 12,000 logs, and what grew faster than the work
 - [Silent uplinks, and failover in a merge](merge/failover.md)
 - [Transport: one multiplexed TLS connection with an end-to-end window](merge/transport.md)
 - [QUIC for uplinks, with a controller that the receiver informs](merge/quic.md)

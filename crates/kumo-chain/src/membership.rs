@@ -320,6 +320,13 @@ impl Membership {
         get_value_at(history, checkpoint_count)
     }
 
+    /// The number of members with `role` in a view that holds `checkpoint_count` checkpoints.
+    pub(crate) fn count_role_at(&self, role: Role, checkpoint_count: u64) -> usize {
+        (self.records.values())
+            .filter(|record| get_value_at(&record.history, checkpoint_count).contains(role))
+            .count()
+    }
+
     /// Whether `key` is removed, by a change that a view with `checkpoint_count` checkpoints lacks.
     pub fn is_removed_after(&self, key: &PublicKey, checkpoint_count: u64) -> bool {
         let last = self

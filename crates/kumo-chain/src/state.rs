@@ -122,13 +122,7 @@ impl ChainState {
     /// The confirmer count once removed ones are replaced: the greatest so far of which the present count is a majority.
     pub fn compute_full_confirmer_count(&self) -> usize {
         let (membership, present_count) = (self.membership(), self.confirmers.keys.len());
-        let count_confirmers = |checkpoint_count| {
-            let roles = (membership.all_members())
-                .map(|member| membership.get_roles_at(&member.key, checkpoint_count));
-            roles
-                .filter(|roles| roles.contains(Role::Confirmer))
-                .count()
-        };
+        let count_confirmers = |count| membership.count_role_at(Role::Confirmer, count);
         (membership.list_epoch_starts().into_iter())
             .map(count_confirmers)
             .filter(|count| *count < 2 * present_count)

@@ -404,5 +404,5 @@ impl Confirmer {
 }
 
 fn count_members(chain: &ChainState) -> u32 {
-    chain.membership().members().count() as u32
+    chain.membership().member_count() as u32
 }

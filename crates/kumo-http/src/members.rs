@@ -14,7 +14,7 @@ use utoipa::{IntoParams, ToSchema};
 use super::error::{ApiError, ApiResult};
 use super::lengths::Lengths;
 use super::limits::{DEFAULT_TIMEOUT, MAX_JSON_BYTES, MEMBERSHIP_TIMEOUT};
-use super::names::{find_stored_name, resolve_member_name};
+use super::names::{MemberNames, find_stored_name, resolve_member_name};
 use super::operations::{Receipt, ReceiptStatus, Wait, wait_for_saved_entry};
 use super::read::{Cost, List, WithLengths, respond_from_view};
 use super::request::{PageQuery, Parameters, PathParameter, ReadQuery, parse_json};
@@ -136,10 +136,11 @@ pub async fn post_members(
             items.len()
         )));
     }
+    let names = MemberNames::new(&state.node);
     let convert_item = |item: MemberItem| {
         let name = (item.public_key)
             .and_then(|key| find_stored_name(&state.node, &key, &item.name))
-            .unwrap_or_else(|| resolve_member_name(&state.node, &item.name));
+            .unwrap_or_else(|| names.resolve_name(&item.name));
         let find_key = || {
             Some(
                 state

@@ -1,5 +1,9 @@
 //! Applies the ledger's rule for names to operations, filters and members.
 
+use std::collections::HashMap;
+use std::sync::OnceLock;
+
+use kumo_chain::Membership;
 use kumo_ledger::names::{NameError, clean_name, clean_operation, has_unclean_name};
 use kumo_ledger::query::{Page, PageRequest};
 use kumo_log::PublicKey;
@@ -25,19 +29,48 @@ pub fn resolve_operation_names(node: &Node, operation: &mut Vec<u8>) -> ApiResul
 
 /// Returns the name of the present or removed member that has this spelling, or else the clean name for a new one.
 pub fn resolve_member_name(node: &Node, name: &str) -> String {
-    let name: String = name.nfc().collect();
-    let reader = node.read_stored_view(ViewKind::Latest);
-    let stored_name = reader.and_then(|reader| {
-        let membership = reader.chain().membership();
-        if membership.find_member(&name).is_some() {
-            return Some(name.clone());
+    MemberNames::new(node).resolve_name(name)
+}
+
+/// Resolves many names with one pass over the members.
+pub struct MemberNames {
+    membership: Membership,
+    /// Each stored name by its normal form, since the library enrols a name in any form. A present member's prevails.
+    stored_names: OnceLock<HashMap<String, String>>,
+}
+
+impl MemberNames {
+    pub fn new(node: &Node) -> Self {
+        let reader = node.read_stored_view(ViewKind::Latest);
+        Self {
+            membership: reader
+                .map(|reader| reader.chain().membership().clone())
+                .unwrap_or_default(),
+            stored_names: OnceLock::new(),
         }
-        // The library enrols a name in any normal form.
-        let mut members = membership.members().chain(membership.all_members());
-        let member = members.find(|member| member.name.nfc().eq(name.chars()))?;
-        Some(member.name.clone())
-    });
-    stored_name.unwrap_or_else(|| clean_name(&name).into_owned())
+    }
+
+    /// Like [`resolve_member_name`].
+    pub fn resolve_name(&self, name: &str) -> String {
+        let name: String = name.nfc().collect();
+        if self.membership.find_member(&name).is_some() {
+            return name;
+        }
+        let stored_names = self.stored_names.get_or_init(|| {
+            let mut names = HashMap::new();
+            for member in self
+                .membership
+                .members()
+                .chain(self.membership.all_members())
+            {
+                names
+                    .entry(member.name.nfc().collect())
+                    .or_insert_with(|| member.name.clone());
+            }
+            names
+        });
+        (stored_names.get(&name).cloned()).unwrap_or_else(|| clean_name(&name).into_owned())
+    }
 }
 
 /// Refuses a new account or member whose removal no client could request, because a URL drops such a path segment.

@@ -47,9 +47,25 @@ impl Domain {
 }
 
 /// A member's public key.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
 pub struct PublicKey(pub [u8; 32]);
 implement_hex!(PublicKey, 32, "a public key (64 hex digits)");
+
+/// The order of the bytes. The first word nearly always decides, which spares a call of `memcmp`.
+impl Ord for PublicKey {
+    #[inline]
+    fn cmp(&self, other: &Self) -> std::cmp::Ordering {
+        let get_word = |key: &Self| u64::from_be_bytes(std::array::from_fn(|index| key.0[index]));
+        (get_word(self).cmp(&get_word(other))).then_with(|| self.0.cmp(&other.0))
+    }
+}
+
+impl PartialOrd for PublicKey {
+    #[inline]
+    fn partial_cmp(&self, other: &Self) -> Option<std::cmp::Ordering> {
+        Some(self.cmp(other))
+    }
+}
 
 impl PublicKey {
     /// Whether the bytes are a curve point that can verify signatures.

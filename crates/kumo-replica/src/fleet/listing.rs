@@ -7,7 +7,7 @@ use std::{
 };
 
 use kumo_chain::{Member, Role};
-use kumo_log::{LogId, PublicKey};
+use kumo_log::{EntryId, PublicKey};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -299,15 +299,14 @@ impl MemberReports for FleetMonitor {
         (self.table.records().get(key)).is_some_and(|record| record.is_connected)
     }
 
-    fn collect_announced_logs<'a>(
+    fn find_announced_writer<'a>(
         &self,
         storage: &'a ChainStorage,
-    ) -> BTreeMap<LogId, (u64, &'a kumo_chain::Member)> {
-        let members = storage.chain().membership().members();
-        let logs = members.flat_map(|member| {
-            let heads = self.table.get_backlog(&member.key).iter();
-            heads.map(move |head| (head.log, (head.length, member)))
-        });
-        logs.collect()
+        id: EntryId,
+    ) -> Option<&'a kumo_chain::Member> {
+        (self.table.iter_announcements(id.log))
+            .filter(|(_, length)| id.index < *length)
+            .filter_map(|(key, _)| storage.chain().membership().get_member(&key))
+            .find(|member| !member.roles.is_empty())
     }
 }

@@ -5,6 +5,7 @@ mod range_waivers;
 mod waivers;
 
 use std::{
+    cell::OnceCell,
     collections::{BTreeMap, BTreeSet},
     time::Duration,
 };
@@ -36,11 +37,12 @@ pub(crate) trait MemberReports {
     /// Whether the member `key` is in contact.
     fn is_connected(&self, key: &PublicKey) -> bool;
 
-    /// The length and the writer of each log of a current member that a site has announced for upload.
-    fn collect_announced_logs<'a>(
+    /// The current member that wrote the entry `id`, if a site has announced that entry for upload.
+    fn find_announced_writer<'a>(
         &self,
         storage: &'a ChainStorage,
-    ) -> BTreeMap<LogId, (u64, &'a Member)>;
+        id: EntryId,
+    ) -> Option<&'a Member>;
 }
 
 /// The time between two scans, which grows while their inputs are constant.
@@ -49,6 +51,10 @@ const SCAN_INTERVAL: Backoff = Backoff::new(Duration::from_secs(1), Duration::fr
 const REPORT_DELAY: Duration = Duration::from_secs(3);
 /// The wait before a confirmer asks for an entry's holders. The signatures of an upload are over 1 s apart.
 const CONFIRMER_QUERY_DELAY: Duration = Duration::from_secs(2);
+/// Replaces both waits while the fleet's backlog exceeds [`MIN_MERGE_BACKLOG`]. Thousands of dependencies may then
+/// wait for credit, and queries about them would overload the hubs. See `journal/merge/ten-times.md`.
+const MERGE_DELAY: Duration = Duration::from_secs(600);
+const MIN_MERGE_BACKLOG: u64 = 24_576;
 /// The most missing logs that are tracked for the entries of one writer.
 const MAX_LOGS_PER_WRITER: usize = 2048;
 /// The most entries in one [`HolderRequest`].
@@ -148,39 +154,53 @@ pub(crate) struct MissingLogs {
     scan_inputs: [u64; 3],
     /// When this process first missed each entry.
     first_missed_at: BTreeMap<EntryId, Duration>,
+    /// When a scan last found a backlog above [`MIN_MERGE_BACKLOG`].
+    merge_seen_at: Option<Duration>,
     answers: HolderAnswers,
     /// The checkpoint count at which this node had saved all that the waivers of ranges require of it.
     recovered_count: u64,
 }
 
-/// What decides the remedy for a missing entry.
+/// What decides the remedy for a missing entry. Most searches need neither of its lists, which grow with the fleet.
 struct HolderSearch<'a> {
     context: &'a Context,
     fleet: &'a dyn MemberReports,
-    announced: BTreeMap<LogId, (u64, &'a Member)>,
-    /// The other members that have been in contact, and are not now.
-    lost_members: Vec<&'a Member>,
-    dependents: DependentWriters,
+    lost_members: OnceCell<Vec<&'a Member>>,
+    dependents: OnceCell<DependentWriters>,
 }
 
 impl<'a> HolderSearch<'a> {
     fn new(context: &'a Context, fleet: &'a dyn MemberReports) -> Self {
-        let storage = &context.storage;
         Self {
             context,
             fleet,
-            announced: fleet.collect_announced_logs(storage),
-            lost_members: Vec::from_iter((storage.chain().membership().members()).filter(
-                |member| member.key != context.env.key() && fleet.has_lost_contact(&member.key),
-            )),
-            dependents: DependentWriters::new(storage),
+            lost_members: OnceCell::new(),
+            dependents: OnceCell::new(),
         }
+    }
+
+    /// The other members that have been in contact, and are not now.
+    fn get_lost_members(&self) -> &[&'a Member] {
+        self.lost_members.get_or_init(|| {
+            let members = self.context.storage.chain().membership().members();
+            Vec::from_iter(members.filter(|member| {
+                member.key != self.context.env.key() && self.fleet.has_lost_contact(&member.key)
+            }))
+        })
+    }
+
+    /// See [`DependentWriters::list_devices`].
+    fn list_devices(&self, log: &LogId) -> BTreeSet<PublicKey> {
+        let storage = &self.context.storage;
+        (self
+            .dependents
+            .get_or_init(|| DependentWriters::new(storage)))
+        .list_devices(storage, log)
     }
 
     /// The writer of the entry `id`, if a site has announced that entry.
     fn find_announced_writer(&self, id: EntryId) -> Option<&'a Member> {
-        let &(length, writer) = self.announced.get(&id.log)?;
-        (id.index < length).then_some(writer)
+        self.fleet.find_announced_writer(&self.context.storage, id)
     }
 
     /// Whether a site has announced the entry `id`, and its writer is in contact. No answer would make it waivable.
@@ -192,7 +212,7 @@ impl<'a> HolderSearch<'a> {
     fn list_queried_members(&self, log: &LogId) -> Vec<PublicKey> {
         let mut keys = Vec::new();
         if self.context.storage.is_confirmer(&self.context.env.key()) {
-            keys.extend(self.dependents.list_devices(&self.context.storage, log));
+            keys.extend(self.list_devices(log));
         }
         keys.extend(&self.context.storage.chain().confirmers().keys);
         keys.retain(|key| *key != self.context.env.key());
@@ -203,6 +223,14 @@ impl<'a> HolderSearch<'a> {
 impl MissingLogs {
     fn is_reportable(&self, now: Duration, id: &EntryId) -> bool {
         (self.first_missed_at.get(id)).is_some_and(|time| now >= *time + REPORT_DELAY)
+    }
+
+    /// Whether `id` has been missing for `delay` since the last large merge, or for [`MERGE_DELAY`].
+    fn is_overdue(&self, now: Duration, id: &EntryId, delay: Duration) -> bool {
+        self.first_missed_at.get(id).is_some_and(|&time| {
+            let start = self.merge_seen_at.map_or(time, |seen_at| seen_at.max(time));
+            now >= (start + delay).min(time + MERGE_DELAY)
+        })
     }
 
     /// Continues this node's waived logs, and saves its copies of waived entries.
@@ -249,6 +277,12 @@ impl MissingLogs {
             .env
             .wake_at(now + SCAN_INTERVAL.compute_delay(self.scan_count));
 
+        let held_count = context.storage.graph().counts().held;
+        if context.storage.is_confirmer(&context.env.key())
+            && context.peers.get_fleet_backlog() > held_count.max(MIN_MERGE_BACKLOG)
+        {
+            (self.merge_seen_at, self.scan_count) = (Some(now), 0);
+        }
         let missing = find_missing_entries(&context.storage, sources);
         self.send_queries(context, sources.fleet, &missing);
         let get_time = |id: &EntryId| (*id, *self.first_missed_at.get(id).unwrap_or(&now));
@@ -271,7 +305,7 @@ impl MissingLogs {
             context.env.now(),
             CONFIRMER_QUERY_DELAY * u32::from(is_confirmer),
         );
-        ids.retain(|id| (self.first_missed_at.get(id)).is_some_and(|time| now >= *time + delay));
+        ids.retain(|id| self.is_overdue(now, id, delay));
         if ids.is_empty() {
             return;
         }
@@ -316,7 +350,7 @@ impl MissingLogs {
             if context.storage.is_confirmer(&sender) {
                 return None;
             }
-            let devices = holders.dependents.list_devices(&context.storage, &id.log);
+            let devices = holders.list_devices(&id.log);
             let mut others = devices.into_iter().filter(|device| *device != sender);
             others.find_map(|device| self.find_reported_holder(&holders, id, device))
         };
@@ -445,7 +479,7 @@ impl MissingLogs {
     fn list_announcer_remedies(&self, holders: &HolderSearch<'_>, id: EntryId) -> Vec<Remedy> {
         let lacks_entry =
             |key| (self.answers.get(&(id, key))).is_some_and(|answer| answer.holder.is_none());
-        (holders.lost_members.iter())
+        (holders.get_lost_members().iter())
             .filter(|member| !lacks_entry(member.key))
             .map(|member| Remedy::Contact(member.name.clone()))
             .collect()
@@ -457,7 +491,7 @@ impl MissingLogs {
         context: &Context,
         sources: &EntrySources<'_>,
     ) -> Vec<BlockedWriter> {
-        let holders = std::cell::LazyCell::new(|| HolderSearch::new(context, sources.fleet));
+        let holders = HolderSearch::new(context, sources.fleet);
         let has_quorum = context.peers.local_status().quorum_distance.is_some();
         let mut writers = Vec::new();
         // No peer offers a confirmed entry, so the missing ones may be in the checkpoints that this device lacks.
@@ -470,11 +504,15 @@ impl MissingLogs {
         // An upload that waits for credit at another confirmer is not interrupted.
         let is_merging = context.peers.get_fleet_backlog() > context.storage.graph().counts().held;
         for (writer, mut ids) in find_missing_entries(&context.storage, sources) {
-            let Some(name) = context.storage.find_name(&writer) else {
+            let is_own = writer == context.env.key();
+            ids.retain(|id| is_own || self.is_overdue(context.env.now(), id, REPORT_DELAY));
+            let Some(name) = context
+                .storage
+                .find_name(&writer)
+                .filter(|_| !ids.is_empty())
+            else {
                 continue;
             };
-            let is_own = writer == context.env.key();
-            ids.retain(|id| is_own || self.is_reportable(context.env.now(), id));
             ids.retain(|id| !has_own_detached_entries(context, &id.log));
             ids.retain(|id| !is_merging || !holders.is_uploading(*id));
             let mut logs_by_remedy = BTreeMap::<_, Vec<_>>::new();

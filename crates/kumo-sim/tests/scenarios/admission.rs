@@ -117,6 +117,30 @@ fn no_hub_reports_an_interrupted_upload_while_that_waits_for_credit() -> TestRes
     wait_until_confirmed(&mut cluster, write)
 }
 
+#[test]
+fn hubs_search_for_a_missing_dependency_only_after_a_large_merge() -> TestResult {
+    let (mut cluster, hub, write) = start_upload(1)?;
+    let majority = [2, 3, 4].map(|offset| (hub + offset) % HUB_COUNT);
+    majority.iter().for_each(|node| cluster.pause_node(*node));
+    run_seconds(&mut cluster, 1)?;
+    let (log, length) = (kumo_log::LogId([9; 16]), 1);
+    let keypair = cluster.get_keypair(DEVICE).clone();
+    let mut writer = LogWriter::new(keypair, *cluster.chain().database(), [7; 16]);
+    let batch = sign_operation(&mut writer, &[Head { log, length }], &[]);
+    let other_hub = (hub + 1) % HUB_COUNT;
+    cluster.inject_message(hub, &Message::Batch(batch.bytes().clone()));
+    run_seconds(&mut cluster, 6)?;
+    let status = get_status(&cluster, other_hub);
+    assert_eq!(status.staged_entry_count, 1);
+    assert_eq!(status.blocked_writers, []);
+    resume_majority(&mut cluster, hub)?;
+    wait_until_confirmed(&mut cluster, write)?;
+    run_seconds(&mut cluster, 5)?;
+    let writers = get_status(&cluster, other_hub).blocked_writers;
+    assert_eq!(writers[0].missing_logs, [log]);
+    Ok(())
+}
+
 /// The bytes of the backlog of [`start_upload`] with a divisor of 5, and a tenth more.
 const MAX_UPLOAD_BYTES: u64 = 3_600_000;
 

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use kumo_clock::Time;
-use kumo_log::{Head, PublicKey, codec};
+use kumo_log::{Head, LogId, PublicKey, codec};
 use kumo_store::{RecordChange, Storage};
 use serde::{Deserialize, Serialize};
 
@@ -136,6 +136,8 @@ struct ClockRecord {
 #[derive(Default)]
 pub struct MemberTable {
     records: BTreeMap<PublicKey, MemberRecord>,
+    /// The logs in the backlogs of `records`.
+    announced_logs: BTreeSet<(LogId, PublicKey)>,
     removals: BTreeMap<PublicKey, Removal>,
     /// The merges of connected members.
     merges: BTreeMap<PublicKey, MergeProgress>,
@@ -180,6 +182,7 @@ impl MemberTable {
                 table.unsaved_keys.insert(key);
             }
             record.is_restored = true;
+            (table.announced_logs).extend(record.backlog.iter().map(|head| (head.log, key)));
             table.records.insert(key, record);
         }
         table
@@ -279,11 +282,30 @@ impl MemberTable {
         self.records.get(key).map_or(&[], |record| &record.backlog)
     }
 
+    /// The members whose reported backlogs have `log`, and its length in each.
+    pub fn iter_announcements(&self, log: LogId) -> impl Iterator<Item = (PublicKey, u64)> {
+        let keys =
+            (self.announced_logs).range((log, PublicKey([0; 32]))..=(log, PublicKey([0xff; 32])));
+        keys.flat_map(move |(_, key)| {
+            let heads = self
+                .get_backlog(key)
+                .iter()
+                .filter(move |head| head.log == log);
+            heads.map(|head| (*key, head.length))
+        })
+    }
+
     /// Changes the record of `key`, which is created if there is none.
     pub fn update_record(&mut self, key: PublicKey, update: impl FnOnce(&mut MemberRecord)) {
         let record = self.records.entry(key).or_default();
         let previous = record.clone();
         update(record);
+        if record.backlog != previous.backlog {
+            for head in &previous.backlog {
+                self.announced_logs.remove(&(head.log, key));
+            }
+            (self.announced_logs).extend(record.backlog.iter().map(|head| (head.log, key)));
+        }
         if *record != previous {
             self.unsaved_keys.insert(key);
             self.change_count += 1;
@@ -312,6 +334,9 @@ impl MemberTable {
                 || is_removed
             {
                 self.unsaved_keys.insert(*key);
+            }
+            for head in record.backlog.iter().filter(|_| is_removed) {
+                self.announced_logs.remove(&(head.log, *key));
             }
             !is_removed
         });
@@ -423,6 +448,24 @@ mod tests {
                 );
             }
         }
+    }
+
+    #[test]
+    fn announcements_follow_the_backlogs_and_end_with_a_removal() {
+        let (mut table, logs) = (MemberTable::default(), [LogId([1; 16]), LogId([2; 16])]);
+        let list_all =
+            |table: &MemberTable| logs.map(|log| Vec::from_iter(table.iter_announcements(log)));
+        for (key, log, length) in [
+            (HUB, logs[0], 3),
+            (DEVICE, logs[0], 4),
+            (DEVICE, logs[1], 5),
+        ] {
+            table.update_record(key, |record| record.backlog = vec![Head { log, length }]);
+        }
+        assert_eq!(list_all(&table), [[(HUB, 3)], [(DEVICE, 5)]]);
+        table.set_connected(&BTreeSet::new(), |key| *key == HUB);
+        assert_eq!(list_all(&table), [vec![], vec![(DEVICE, 5)]]);
+        assert_eq!(table.announced_logs.len(), 1);
     }
 
     #[test]
