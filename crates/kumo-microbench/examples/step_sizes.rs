@@ -54,7 +54,7 @@ fn main() -> anyhow::Result<()> {
                 row_counts[usize::from(change.key[0])][kind] += 1;
             }
             let started_at = Instant::now();
-            encoder.encode_piece(&Vec::from_iter(changes.iter()));
+            encoder.encode_piece(&changes.list_abbreviated());
             seconds[1] += started_at.elapsed().as_secs_f64();
         }
         for (part, byte_count) in encoder.take_costs() {

@@ -14,7 +14,7 @@ const MARGINS: [u32; REFERENCE_COUNT] = [0, 64, 96, 96, 256];
 /// A cost is a moving sum over this many integers, in this many units per bit.
 const COST_WINDOW: u16 = 32;
 const COST_PER_BIT: u16 = 4;
-const COST_INDEX_BITS: u32 = 12;
+const VARIANT_INDEX_BITS: u32 = 12;
 const FIELD_INDEX_BITS: u32 = 8;
 /// The first ones apply if their remainders recur, and the last if the integers exceed it.
 const RADIXES: [u64; 3] = [1000, 1 << 8, 1 << 32];
@@ -24,6 +24,9 @@ const MIN_PACKED_INTEGER: u64 = 1 << 13;
 const SCORE_WINDOW: u8 = 16;
 const SCORE_PER_MATCH: u8 = 15;
 const MIN_SCORE: u8 = 48;
+/// Quantities are often multiples of this. A difference's last digit is coded by itself at this score.
+const DECIMAL: u64 = 10;
+const MIN_DECIMAL_SCORE: u8 = 112;
 
 /// What predicts an integer.
 #[derive(Clone, Copy)]
@@ -42,8 +45,8 @@ pub struct IntegerContext {
 #[derive(Clone, Copy)]
 pub struct CodedInteger {
     pub integer: u64,
-    /// The bit count of the coded difference.
-    pub size: u64,
+    /// Its difference from the reference, or that of its high field.
+    pub difference: i64,
     /// The field above its lowest byte, if it has two.
     pub high_field: Option<u64>,
 }
@@ -54,18 +57,25 @@ struct Field {
     scores: [u8; RADIXES.len()],
 }
 
+#[derive(Clone, Copy, Default)]
+struct Variant {
+    /// The bits that each reference has left.
+    costs: [u16; REFERENCE_COUNT],
+    decimal_score: u8,
+}
+
 pub struct IntegerModel {
     /// By the hash of a field.
     fields: Box<[Field; 1 << FIELD_INDEX_BITS]>,
-    /// By the hash of a variant: the bits that each reference has left.
-    costs: Box<[[u16; REFERENCE_COUNT]; 1 << COST_INDEX_BITS]>,
+    /// By the hash of a variant.
+    variants: Box<[Variant; 1 << VARIANT_INDEX_BITS]>,
 }
 
 impl Default for IntegerModel {
     fn default() -> Self {
         Self {
             fields: Box::new([Field::default(); _]),
-            costs: Box::new([[0; _]; _]),
+            variants: Box::new([Variant::default(); _]),
         }
     }
 }
@@ -100,8 +110,7 @@ impl IntegerModel {
                 integer >= RADIXES[2],
             ];
             for (score, is_match) in field.scores.iter_mut().zip(matches) {
-                *score =
-                    *score - score.div_ceil(SCORE_WINDOW) + SCORE_PER_MATCH * u8::from(is_match);
+                update_score(score, is_match);
             }
         }
         coded
@@ -149,7 +158,7 @@ impl IntegerModel {
         };
         CodedInteger {
             integer: quotient.integer.wrapping_mul(radix).wrapping_add(remainder),
-            size: quotient.size,
+            difference: quotient.difference,
             high_field: (radix == RADIXES[1]).then_some(quotient.integer),
         }
     }
@@ -163,38 +172,61 @@ impl IntegerModel {
     ) -> CodedInteger {
         let [base, first, second] = context.references;
         let references = [base, 0, first, second, previous];
-        let costs = &mut self.costs[(context.variant >> (u64::BITS - COST_INDEX_BITS)) as usize];
+        let Variant {
+            costs,
+            decimal_score,
+        } = &mut self.variants[(context.variant >> (u64::BITS - VARIANT_INDEX_BITS)) as usize];
         let ranks: [u32; REFERENCE_COUNT] = std::array::from_fn(|choice| {
             (u32::from(costs[choice]) + MARGINS[choice]) << 3 | choice as u32
         });
         let choice = (ranks.into_iter().fold(u32::MAX, u32::min) & 7) as usize;
         let reference = references[choice];
-        let (mode, number) = match reference {
-            0 => (1, integer),
-            _ => (
-                choice as u64,
-                encode_zigzag(integer.wrapping_sub(reference) as i64),
-            ),
-        };
-        let state = context.hint << 3 | mode;
+        let mode = if reference == 0 { 1 } else { choice as u64 };
+        let is_decimal = *decimal_score >= MIN_DECIMAL_SCORE && reference != 0;
+        let state = context.hint << 4 | u64::from(is_decimal) << 3 | mode;
         let contexts = [
             refine_context(context.variant, state),
             refine_context(context.field, state),
-            refine_context(context.field, !mode),
+            refine_context(context.field, !(state & 15)),
         ];
-        let number = symbols.code_number(contexts, number);
-        let integer = match reference {
-            0 => number,
-            _ => reference.wrapping_add(decode_zigzag(number) as u64),
+        let difference = integer.wrapping_sub(reference) as i64;
+        let difference = match (reference, is_decimal) {
+            (0, _) => symbols.code_number(contexts, integer) as i64,
+            (_, false) => decode_zigzag(symbols.code_number(contexts, encode_zigzag(difference))),
+            (_, true) => code_decimal(symbols, contexts, difference),
         };
+        let integer = reference.wrapping_add_signed(difference);
+        if difference != 0 {
+            update_score(
+                decimal_score,
+                difference.unsigned_abs().is_multiple_of(DECIMAL),
+            );
+        }
         for (cost, reference) in costs.iter_mut().zip(references) {
             *cost = *cost - *cost / COST_WINDOW
                 + COST_PER_BIT * count_bits(integer.abs_diff(reference)) as u16;
         }
         CodedInteger {
             integer,
-            size: count_bits(number),
+            difference,
             high_field: None,
         }
     }
+}
+
+#[inline(always)]
+fn update_score(score: &mut u8, is_match: bool) {
+    *score = *score - score.div_ceil(SCORE_WINDOW) + SCORE_PER_MATCH * u8::from(is_match);
+}
+
+/// Codes `difference` as its tens, and then its last digit.
+#[inline(never)]
+fn code_decimal(symbols: &mut Symbols, contexts: [u64; 3], difference: i64) -> i64 {
+    let tens = symbols.code_number(
+        contexts,
+        encode_zigzag(difference.div_euclid(DECIMAL as i64)),
+    );
+    let context = refine_context(contexts[2], DECIMAL << 8 | count_bits(tens) << 1 | tens & 1);
+    let digit = symbols.code_symbol([context], difference.rem_euclid(DECIMAL as i64) as u32);
+    (decode_zigzag(tens).wrapping_mul(DECIMAL as i64)).wrapping_add(digit.into())
 }

@@ -33,6 +33,9 @@ const PIECE_DOMAIN: u64 = 0x91ec;
 pub struct Change<'a> {
     /// Its key.
     pub key: &'a [u8],
+    /// Whether `key` is only a prefix, of the decoder's first key that does not sort before it. It then has no zero
+    /// byte, and its base is known.
+    pub is_abbreviated: bool,
     /// Whether `base` is the decoder's present value. Otherwise it is `None`.
     pub is_base_known: bool,
     /// The present value.
@@ -57,7 +60,7 @@ impl ChangeEncoder {
         let codec = &mut self.0;
         (codec.model.symbols.coder, codec.model.output_limit) =
             (RangeCoder::start_encoding(), usize::MAX);
-        (codec.code_keys(changes, |_, _| ()))
+        (codec.code_keys(changes, |_| ()))
             .and_then(|()| codec.code_values(changes.iter().copied(), |_| ()))
             .expect("only a decoder fails");
         codec.model.symbols.coder.finish_encoding()
@@ -72,7 +75,7 @@ pub struct ChangeDecoder {
 }
 
 impl ChangeDecoder {
-    /// Passes each change of the next piece to `visit`. `read_base` gets ascending keys, and passes the index
+    /// Passes each change of the next piece to `visit`. `read_base` gets them without values, and passes the index
     /// and the present value of each that has one to its second argument.
     ///
     /// Damaged `bytes`, or other present values than the encoder's, give an error or wrong rows, so the caller must verify
@@ -80,7 +83,7 @@ impl ChangeDecoder {
     pub fn decode_piece<E: From<DecodeError>>(
         &mut self,
         bytes: &[u8],
-        read_base: impl FnOnce(&[&[u8]], &mut dyn FnMut(usize, &[u8])) -> Result<(), E>,
+        read_base: impl FnOnce(&[Change<'_>], &mut dyn FnMut(usize, &[u8])) -> Result<(), E>,
         visit: impl FnMut(Change<'_>),
     ) -> Result<(), E> {
         if std::mem::replace(&mut self.has_failed, true) {
@@ -89,31 +92,36 @@ impl ChangeDecoder {
         let codec = &mut self.codec;
         (codec.model.symbols.coder, codec.model.output_limit) =
             (RangeCoder::start_decoding(bytes), MAX_PIECE_BYTES);
-        let (mut key_list, mut known_flags) = (ValueList::default(), Vec::new());
-        codec.code_keys(&[], |key, is_base_known| {
-            key_list.push(key);
-            known_flags.push(is_base_known);
+        let (mut keys, mut changes) = (ValueList::default(), Vec::new());
+        codec.code_keys(&[], |change| {
+            keys.push(change.key);
+            changes.push(Change {
+                is_abbreviated: change.is_abbreviated,
+                is_base_known: change.is_base_known,
+                ..Change::default()
+            });
         })?;
-        let keys = Vec::from_iter((0..key_list.len()).filter_map(|index| key_list.get(index)));
-        if !keys.is_sorted_by(|left, right| left < right) {
+        for (index, change) in changes.iter_mut().enumerate() {
+            change.key = keys.get(index).unwrap_or_default();
+        }
+        if !changes.is_sorted_by(|left, right| left.key < right.key) {
             return Err(DecodeError::Invalid("key order of a piece").into());
         }
-        let (mut base_bytes, mut base_ranges) = (Vec::new(), vec![None; keys.len()]);
-        read_base(&keys, &mut |index, value| {
-            if known_flags[index] && base_bytes.len() <= MAX_PIECE_BYTES {
+        let (mut base_bytes, mut base_ranges) = (Vec::new(), vec![None; changes.len()]);
+        read_base(&changes, &mut |index, value| {
+            if changes[index].is_base_known && base_bytes.len() <= MAX_PIECE_BYTES {
                 base_ranges[index] = Some(base_bytes.len()..base_bytes.len() + value.len());
                 base_bytes.extend_from_slice(value);
             }
         })?;
-        record_work(WorkKind::ModeledChange, keys.len());
-        let changes = (keys.into_iter().zip(known_flags).zip(base_ranges)).map(
-            |((key, is_base_known), range)| Change {
-                key,
-                is_base_known,
+        record_work(WorkKind::ModeledChange, changes.len());
+        let changes = changes
+            .into_iter()
+            .zip(base_ranges)
+            .map(|(change, range)| Change {
                 base: range.map(|range| &base_bytes[range]),
-                value: None,
-            },
-        );
+                ..change
+            });
         codec.code_values(changes, visit)?;
         codec.model.symbols.coder.finish_decoding()?;
         self.has_failed = false;
@@ -166,11 +174,11 @@ struct ChangeCodec {
 }
 
 impl ChangeCodec {
-    /// Codes the key and `is_base_known` of each of `changes`, and passes them to `visit`.
+    /// Codes the key and the flags of each of `changes`, and passes them to `visit`.
     fn code_keys(
         &mut self,
         changes: &[Change<'_>],
-        mut visit: impl FnMut(&[u8], bool),
+        mut visit: impl FnMut(Change<'_>),
     ) -> Result<(), DecodeError> {
         let model = &mut self.model;
         let row_count =
@@ -189,10 +197,22 @@ impl ChangeCodec {
             let is_base_known =
                 are_bases_known || model.symbols.code_flag([context], change.is_base_known);
             history = history << 1 | u64::from(is_base_known);
+            let context = refine_context(
+                PIECE_DOMAIN,
+                (key.len() as u64) << 16 | u64::from(table) << 8 | 2,
+            );
+            let is_abbreviated = is_base_known
+                && !occurrence.has_known_suffix()
+                && model.symbols.code_flag([context], change.is_abbreviated);
             model.record_cost(Part::Keys { table });
             model.symbols.coder.check_input()?;
             self.occurrences.push(occurrence);
-            visit(key, is_base_known);
+            visit(Change {
+                key,
+                is_abbreviated,
+                is_base_known,
+                ..Change::default()
+            });
         }
         Ok(())
     }

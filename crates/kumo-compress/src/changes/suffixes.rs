@@ -36,6 +36,12 @@ pub struct Occurrence {
     pub starts_group: bool,
 }
 
+impl Occurrence {
+    pub fn has_known_suffix(&self) -> bool {
+        self.mass > 0
+    }
+}
+
 /// The suffixes of one table.
 #[derive(Default)]
 pub struct Suffixes {

@@ -11,10 +11,10 @@ pub const SYMBOL_COUNT: u32 = 16;
 /// What one occurrence adds to a frequency. The least frequency is 1.
 const INCREMENT: u16 = 32;
 /// The total of a new distribution's frequencies.
-const PRIOR_TOTAL: u32 = 6 * INCREMENT as u32;
+const PRIOR_TOTAL: u32 = 3 * INCREMENT as u32;
 /// A distribution with a smaller total also trains its more general ones.
 const MATURE_TOTAL: u16 = 64 * INCREMENT;
-const SLOT_INDEX_BITS: u32 = 17;
+const SLOT_INDEX_BITS: u32 = 16;
 /// The number of distributions at which all are discarded.
 const MAX_DISTRIBUTION_COUNT: usize = 3 << (SLOT_INDEX_BITS - 2);
 const HASH_FACTOR: u64 = 0x9e37_79b9_7f4a_7c15;
@@ -100,7 +100,7 @@ pub fn refine_context(context: u64, value: u64) -> u64 {
 pub struct Symbols {
     pub coder: RangeCoder,
     /// An open hash table. Each slot has a part of a context and the index of its distribution, or zeros.
-    slots: Box<[[u32; 2]; 1 << SLOT_INDEX_BITS]>,
+    slots: Box<[[u16; 2]; 1 << SLOT_INDEX_BITS]>,
     /// The first one is uniform, and belongs to no context.
     distributions: Vec<Distribution>,
 }
@@ -252,15 +252,15 @@ impl Symbols {
             self.distributions.truncate(1);
         }
         let (slot, index) = (self.find_slot(contexts[0]).0, self.distributions.len());
-        self.slots[slot] = [compute_tag(contexts[0]), index as u32];
+        self.slots[slot] = [compute_tag(contexts[0]), index as u16];
         self.distributions.push(distribution);
         index
     }
 }
 
 #[inline(always)]
-fn compute_tag(context: u64) -> u32 {
-    (context >> (u32::BITS - SLOT_INDEX_BITS)) as u32
+fn compute_tag(context: u64) -> u16 {
+    (context >> (u64::BITS - SLOT_INDEX_BITS - u16::BITS)) as u16
 }
 
 #[inline(always)]

@@ -14,7 +14,7 @@ use super::segments::{Kind, Segment, split_value};
 use super::strings::{StringContext, UNKNOWN_ID};
 use super::suffixes::Occurrence;
 use super::symbols::refine_context;
-use crate::model::{Part, compute_logarithm};
+use crate::model::{Part, compute_logarithm, count_bits};
 
 /// The operations. The base value's segment with the same index:
 const SAME: u8 = 0;
@@ -290,9 +290,9 @@ impl ValueModel {
             chunk.integers[index] = results[usize::from(operation.min(STRING))];
             pending |= u32::from(operation == NUMBER) << index;
         }
-        let (mut later, mut hint, mut correction) = (pending & !1, row.level, 0);
-        while later != 0 {
-            let index = later.trailing_zeros() as usize;
+        let (mut counters, mut hint) = (pending & ((1 << RECORD_LENGTH) - 2), row.level);
+        while counters != 0 {
+            let index = counters.trailing_zeros() as usize;
             let [second, first, same] = [0, 1, 2].map(|offset| chunk.base_integers[index + offset]);
             let coded = self.code_number(
                 model,
@@ -300,16 +300,11 @@ impl ValueModel {
                 (chunk, index),
                 [same, first, second],
             );
-            hint = match index < RECORD_LENGTH {
-                true => row.level << 8 | (coded.size + 1) << 16,
-                false => 1 << 30,
-            };
-            correction = coded.high_field.map_or(correction, decode_zigzag);
-            later &= later - 1;
+            hint = row.level << 8 | (count_bits(coded.difference.unsigned_abs()) + 1) << 16;
+            counters &= counters - 1;
         }
         let sum_counters = |integers: &[u64]| {
-            integers[1..RECORD_LENGTH]
-                .iter()
+            (integers[1..RECORD_LENGTH].iter())
                 .fold(0, |sum: u64, integer| sum.wrapping_add(*integer))
         };
         let event_count = match chunk.start == 0 && row.base.is_some() {
@@ -317,6 +312,20 @@ impl ValueModel {
                 .saturating_sub(sum_counters(&chunk.base_integers[2..])),
             false => 0,
         };
+        let (mut later, mut correction) = (pending >> RECORD_LENGTH << RECORD_LENGTH, 0);
+        while later != 0 {
+            let index = later.trailing_zeros() as usize;
+            let [first, same] = [1, 2].map(|offset| chunk.base_integers[index + offset]);
+            let references = [same, first, same.wrapping_add(event_count)];
+            let coded = self.code_number(
+                model,
+                (is_in_series, count_bits(event_count) / 2),
+                (chunk, index),
+                references,
+            );
+            correction = coded.high_field.map_or(correction, decode_zigzag);
+            later &= later - 1;
+        }
         if pending & 1 != 0 {
             let hint = (compute_logarithm(event_count) / 128) as u64;
             // A count's variance is such a correction of the amount.
@@ -386,6 +395,7 @@ impl ValueModel {
             let input = (self.segments.get(chunk.start + index))
                 .map_or(&[][..], |segment| segment.get_bytes(input));
             self.string.clear();
+            let is_in_series = is_in_series || row.occurrence.suffix_id.is_some();
             let id = match operation {
                 SAME => {
                     model.reserve_output(base.len() as u64)?;
@@ -464,7 +474,7 @@ impl ValueModel {
                 reference: base,
             };
             id = model.code_string(context, input, &mut self.string)?;
-            *slot = id;
+            *slot = id.or(*slot);
         }
         model.record_cost(Part::Segment {
             table: self.table.unwrap_or(0),

@@ -17,6 +17,7 @@ fn list_changes<'a>(base: &'a RowMap, rows: &'a RowMap, unknown_divisor: usize) 
         let is_base_known = key.len() % unknown_divisor != 0;
         Change {
             key,
+            is_abbreviated: is_base_known && !key.contains(&0) && key.len().is_multiple_of(2),
             is_base_known,
             base: base.get(key).filter(|_| is_base_known).map(Vec::as_slice),
             value: rows.get(key).map(Vec::as_slice),
@@ -30,9 +31,9 @@ fn apply_piece(
     bytes: &[u8],
     rows: &mut RowMap,
 ) -> Result<(), DecodeError> {
-    let read_base = |keys: &[&[u8]], visit: &mut dyn FnMut(usize, &[u8])| {
-        for (index, key) in keys.iter().enumerate() {
-            base.get(*key)
+    let read_base = |changes: &[Change<'_>], visit: &mut dyn FnMut(usize, &[u8])| {
+        for (index, change) in changes.iter().enumerate() {
+            base.get(change.key)
                 .into_iter()
                 .for_each(|value| visit(index, value));
         }

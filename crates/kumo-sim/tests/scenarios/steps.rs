@@ -3,6 +3,7 @@
 
 use std::{num::NonZeroUsize, time::Duration};
 
+use kumo_log::Hash;
 use kumo_sim::{Cluster, ClusterConfig, Defect, NodeId, Violation};
 
 use crate::snapshot_rows::format_large_put;
@@ -111,6 +112,47 @@ fn a_returning_device_downloads_only_the_changed_rows_and_then_builds_the_snapsh
     assert_eq!(actual, expected);
     let file_system = cluster.get_storage(DEVICE).unwrap().file_system();
     assert_eq!(file_system.list_directory("steps").unwrap(), []);
+    finish_scenario(&mut cluster)
+}
+
+#[test]
+fn a_step_has_only_a_prefix_of_the_random_key_of_a_changed_or_deleted_row() -> TestResult {
+    const ROW_COUNT: u64 = 1_500;
+    const KEY_ENTROPY_BYTES: u64 = 32;
+    let mut config = create_slow_config(1);
+    (config.network.min_delay, config.network.max_delay) =
+        (Duration::from_millis(300), Duration::from_millis(301));
+    config.snapshots.replay_limits.margin_bytes = 16 << 10;
+    config.camp_count = NonZeroUsize::new(1);
+    let mut cluster = start_cluster_with(config)?;
+    let keys =
+        Vec::from_iter((0..ROW_COUNT).map(|index| Hash::compute("key", &[&index.to_le_bytes()])));
+    let format_put = |key, value| format!(r#"{{"type":"kv.put","key":"{key}","value":{value}}}"#);
+    let puts = Vec::from_iter(keys.iter().map(|key| format_put(key, 1)));
+    save_operations(&mut cluster, DEVICE, &puts)?;
+    cluster.converge()?;
+    disconnect_devices(&mut cluster, &[DEVICE]);
+    let changes = Vec::from_iter(keys.iter().enumerate().map(|(index, key)| match index % 2 {
+        0 => format_put(key, 2),
+        _ => format!(r#"{{"type":"kv.transact","conditions":[],"mutations":[{{"key":"{key}","delete":true}}]}}"#),
+    }));
+    // The step has the whole keys of the difference in which the device has left.
+    save_operations(&mut cluster, 0, &[PUT; INTERVAL as usize])?;
+    run_seconds(&mut cluster, 10)?;
+    for operations in [&puts, &puts, &puts, &changes] {
+        let write = save_operations(&mut cluster, 0, operations)?;
+        wait_until_confirmed(&mut cluster, write)?;
+    }
+    run_seconds(&mut cluster, 3)?;
+    let start_bytes = cluster.statistics().bulk_message_bytes;
+    cluster.heal_network();
+    wait_until_caught_up(&mut cluster, DEVICE)?;
+    let byte_count = cluster.statistics().bulk_message_bytes - start_bytes;
+    assert!(
+        byte_count < ROW_COUNT * KEY_ENTROPY_BYTES / 2,
+        "{byte_count} bytes"
+    );
+    assert_one_step(&cluster, DEVICE);
     finish_scenario(&mut cluster)
 }
 

@@ -21,7 +21,7 @@ pub use disk::DiskViewStore;
 pub use memory::MemoryViewStore;
 #[cfg(feature = "fuzzing")]
 pub use page::check_page;
-pub use page::compare_keys;
+pub use page::{compare_keys, count_common_prefix};
 
 /// Maximum key length in bytes.
 pub const MAX_KEY_BYTES: usize = 4096;

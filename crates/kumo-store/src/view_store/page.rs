@@ -367,8 +367,9 @@ pub fn compare_keys(left: &[u8], right: &[u8]) -> Ordering {
         .cmp(&(u64::from_be_bytes(*right_word), right.len()))
 }
 
+/// The number of leading bytes that are equal in `left` and `right`.
 #[inline]
-fn count_common_prefix(left: &[u8], right: &[u8]) -> usize {
+pub fn count_common_prefix(left: &[u8], right: &[u8]) -> usize {
     let mut length = 0;
     for (left, right) in left.as_chunks::<8>().0.iter().zip(right.as_chunks::<8>().0) {
         let difference = u64::from_le_bytes(*left) ^ u64::from_le_bytes(*right);

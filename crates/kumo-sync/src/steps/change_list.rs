@@ -5,9 +5,17 @@ use kumo_log::{
     DecodeError,
     codec::{check_limit, read_bytes, read_varint, write_varint},
 };
-use kumo_store::view_store::MAX_KEY_BYTES;
+use kumo_store::view_store::{MAX_KEY_BYTES, count_common_prefix};
 
 const COMPRESSION_LEVEL: i32 = 1;
+/// A key is abbreviated only if that omits this many bytes.
+const MIN_OMITTED_BYTES: usize = 8;
+
+/// Whether a modeled step would have only the first `length` bytes of `key`, if they identify its row. The model predicts
+/// a key with several components better than that.
+pub fn is_prefix_useful(key: &[u8], length: usize) -> bool {
+    length + MIN_OMITTED_BYTES <= key.len() && !key.contains(&0)
+}
 
 /// Changed rows in one buffer.
 #[derive(Debug, Default)]
@@ -21,6 +29,8 @@ pub struct ChangeList {
 struct RowLocation {
     /// The start of each, and the end of the last.
     offsets: [u32; 4],
+    /// The length of a prefix of the key that identifies the base row, or 0.
+    unique_length: u32,
     has_value: bool,
     has_base: bool,
     is_base_known: bool,
@@ -47,23 +57,24 @@ impl ChangeList {
         self.rows.clear();
     }
 
-    /// Appends a row.
+    /// Appends a row, whose base row the first `unique_length` bytes of its key identify, unless that is 0.
     #[inline]
-    pub(super) fn push(&mut self, change: Change<'_>) {
+    pub(super) fn push(&mut self, change: Change<'_>, unique_length: usize) {
         let start = self.bytes.len();
         self.bytes.extend_from_slice(change.key);
-        self.push_values(start, change);
+        self.push_values(start, change, unique_length);
     }
 
     /// Appends the values of a row whose key is in the buffer from `start` on.
     #[inline]
-    fn push_values(&mut self, start: usize, change: Change<'_>) {
+    fn push_values(&mut self, start: usize, change: Change<'_>, unique_length: usize) {
         let key_end = self.bytes.len();
         (self.bytes).extend_from_slice(change.value.unwrap_or_default());
         let value_end = self.bytes.len();
         (self.bytes).extend_from_slice(change.base.unwrap_or_default());
         self.rows.push(RowLocation {
             offsets: [start, key_end, value_end, self.bytes.len()].map(|offset| offset as u32),
+            unique_length: unique_length as u32,
             has_value: change.value.is_some(),
             has_base: change.base.is_some(),
             is_base_known: change.is_base_known,
@@ -84,10 +95,28 @@ impl ChangeList {
         let [start, key_end, value_end, end] = row.offsets.map(|offset| offset as usize);
         Change {
             key: &self.bytes[start..key_end],
+            is_abbreviated: false,
             is_base_known: row.is_base_known,
             base: row.has_base.then(|| &self.bytes[value_end..end]),
             value: row.has_value.then(|| &self.bytes[key_end..value_end]),
         }
+    }
+
+    #[inline]
+    pub(super) fn get_unique_length(&self, index: usize) -> usize {
+        self.rows[index].unique_length as usize
+    }
+
+    /// The rows as the model gets them.
+    pub fn list_abbreviated(&self) -> Vec<Change<'_>> {
+        let mut changes = Vec::from_iter(self.iter());
+        for (change, row) in changes.iter_mut().zip(&self.rows) {
+            if row.unique_length > 0 {
+                (change.key, change.is_abbreviated) =
+                    (&change.key[..row.unique_length as usize], true);
+            }
+        }
+        changes
     }
 
     /// The rows.
@@ -95,18 +124,18 @@ impl ChangeList {
         (0..self.len()).map(|index| self.get(index))
     }
 
-    /// Writes each key without the bytes that it shares with the previous one, `is_base_known`, its value, and its base if `has_bases`.
+    /// Writes each key without the bytes that it shares with the previous one, `is_base_known`, its unique length, its value, and its base if `has_bases`.
     pub(super) fn encode(&self, has_bases: bool) -> Vec<u8> {
         let (mut output, mut previous_key) = (Vec::with_capacity(self.bytes.len()), &[][..]);
-        for change in self.iter() {
-            let pairs = previous_key.iter().zip(change.key);
-            let shared_length = pairs.take_while(|(left, right)| left == right).count();
-            write_varint(
-                &mut output,
-                2 * shared_length as u64 + u64::from(change.is_base_known),
-            );
+        for (change, row) in self.iter().zip(&self.rows) {
+            let shared_length = count_common_prefix(previous_key, change.key);
+            let flags = u64::from(row.unique_length > 0) << 1 | u64::from(change.is_base_known);
+            write_varint(&mut output, (shared_length as u64) << 2 | flags);
             write_varint(&mut output, (change.key.len() - shared_length) as u64);
             output.extend_from_slice(&change.key[shared_length..]);
+            if row.unique_length > 0 {
+                write_varint(&mut output, row.unique_length.into());
+            }
             write_value(&mut output, change.value);
             if has_bases {
                 write_value(&mut output, change.base);
@@ -122,7 +151,7 @@ impl ChangeList {
         let (input, mut previous_key) = (&mut input, 0..0);
         while !input.is_empty() {
             let flags = read_varint(input)?;
-            let shared_length = check_limit("shared_length", flags / 2, previous_key.len())?;
+            let shared_length = check_limit("shared_length", flags >> 2, previous_key.len())?;
             let suffix_length = check_limit(
                 "suffix_length",
                 read_varint(input)?,
@@ -132,13 +161,18 @@ impl ChangeList {
             (self.bytes).extend_from_within(previous_key.start..previous_key.start + shared_length);
             (self.bytes).extend_from_slice(read_bytes(input, suffix_length as u64)?);
             previous_key = start..self.bytes.len();
+            let unique_length = match flags & 2 {
+                0 => 0,
+                _ => check_limit("unique_length", read_varint(input)?, previous_key.len())?,
+            };
             let change = Change {
                 key: &[],
+                is_abbreviated: false,
                 value: read_value(input)?,
-                is_base_known: flags % 2 == 1,
+                is_base_known: flags & 1 != 0,
                 base: if has_bases { read_value(input)? } else { None },
             };
-            self.push_values(start, change);
+            self.push_values(start, change, unique_length);
         }
         Ok(())
     }

@@ -1,5 +1,7 @@
 //! Turns the modeled frames of a step into plain ones, and reads those.
 
+use std::{cell::RefCell, collections::VecDeque};
+
 use kumo_chain::ChainState;
 use kumo_compress::{Change, ChangeDecoder, ChangeEncoder};
 use kumo_log::{DecodeError, Domain};
@@ -10,6 +12,26 @@ use super::{
     change_list::{compress_bytes, decompress_bytes},
     frame::extend_hash,
 };
+
+/// The receiver's view at the start of a step.
+pub trait BaseRows {
+    /// Why a read fails.
+    type Error: From<DecodeError>;
+
+    /// Calls `visit(index, value)` for each of the ascending `keys` that has a row.
+    fn get_sorted(
+        &self,
+        keys: &[&[u8]],
+        visit: &mut dyn FnMut(usize, &[u8]),
+    ) -> Result<(), Self::Error>;
+
+    /// Calls `visit(index, key, value)` with the first row that does not sort before each of the ascending `prefixes`.
+    fn seek_prefixes(
+        &self,
+        prefixes: &[&[u8]],
+        visit: &mut impl FnMut(usize, &[u8], &[u8]),
+    ) -> Result<(), Self::Error>;
+}
 
 /// The model of one step.
 #[derive(Default)]
@@ -22,49 +44,108 @@ pub struct StepDecoder {
 impl StepDecoder {
     /// Brings the model past the next frame, of which this node has only the plain form. A step that began at one relay
     /// can then continue at another.
-    pub fn learn_frame<E: From<DecodeError>>(
+    pub fn learn_frame<B: BaseRows>(
         &mut self,
         plain_frame: &[u8],
-        read_base: impl Fn(&[&[u8]], &mut dyn FnMut(usize, &[u8])) -> Result<(), E>,
-    ) -> Result<(), E> {
-        let StepFrame::Piece(bytes) = StepFrame::decode(plain_frame)? else {
+        base: &B,
+    ) -> Result<(), B::Error> {
+        let StepFrame::Piece(_, bytes) = StepFrame::decode(plain_frame)? else {
             return Ok(());
         };
-        let mut changes = ChangeList::default();
-        changes.decode(&decompress_bytes(&bytes)?, false)?;
-        let keys = Vec::from_iter(changes.iter().map(|change| change.key));
-        if keys.len() > kumo_compress::MAX_PIECE_ROWS
-            || keys.first().is_some_and(|key| key.is_empty())
-            || !keys.is_sorted_by(|left, right| left < right)
+        let mut list = ChangeList::default();
+        list.decode(&decompress_bytes(&bytes)?, false)?;
+        let mut changes = list.list_abbreviated();
+        if changes.len() > kumo_compress::MAX_PIECE_ROWS
+            || changes.first().is_some_and(|change| change.key.is_empty())
+            || !changes.is_sorted_by(|left, right| left.key < right.key)
         {
             return Err(DecodeError::Invalid("keys of a piece").into());
         }
-        let mut bases = vec![None; keys.len()];
-        read_base(&keys, &mut |index, value| {
+        let mut bases = vec![None; changes.len()];
+        read_bases(base, &changes, &mut |index, value| {
             bases[index] = Some(value.to_vec())
         })?;
-        let changes = (changes.iter().zip(&bases)).map(|(change, base)| Change {
-            base: base.as_deref().filter(|_| change.is_base_known),
-            ..change
-        });
-        let bytes = (self.encoder.get_or_insert_default()).encode_piece(&Vec::from_iter(changes));
-        self.model.decode_piece(&bytes, read_base, |_| ())
+        for (change, base) in changes.iter_mut().zip(&bases) {
+            change.base = base.as_deref();
+        }
+        let bytes = self.encoder.get_or_insert_default().encode_piece(&changes);
+        self.decode_piece(&bytes, base).map(drop)
     }
 
-    /// Returns the plain form of the next modeled `frame`. `read_base` reads the view at the step's start, as for
-    /// [`ChangeDecoder::decode_piece`]. Only [`read_plain_pieces`] verifies the result.
-    pub fn decode_frame<E: From<DecodeError>>(
+    /// Returns the plain form of the next modeled `frame`. Only [`read_plain_pieces`] verifies the result.
+    pub fn decode_frame<B: BaseRows>(
         &mut self,
         frame: &[u8],
-        read_base: impl FnOnce(&[&[u8]], &mut dyn FnMut(usize, &[u8])) -> Result<(), E>,
-    ) -> Result<Vec<u8>, E> {
-        let StepFrame::Piece(bytes) = StepFrame::decode(frame)? else {
+        base: &B,
+    ) -> Result<Vec<u8>, B::Error> {
+        let StepFrame::Piece(progress, bytes) = StepFrame::decode(frame)? else {
             return Ok(frame.to_vec());
         };
-        let mut changes = ChangeList::default();
         self.encoder = None;
-        (self.model).decode_piece(&bytes, read_base, |change| changes.push(change))?;
-        Ok(StepFrame::Piece(compress_bytes(&changes.encode(false)).into()).encode())
+        let changes = self.decode_piece(&bytes, base)?;
+        Ok(StepFrame::Piece(progress, compress_bytes(&changes.encode(false)).into()).encode())
+    }
+
+    fn decode_piece<B: BaseRows>(
+        &mut self,
+        bytes: &[u8],
+        base: &B,
+    ) -> Result<ChangeList, B::Error> {
+        let (mut changes, whole_keys) = (ChangeList::default(), RefCell::new(VecDeque::new()));
+        self.model.decode_piece(
+            bytes,
+            |changes, visit| {
+                read_bases(base, changes, visit).map(|keys| *whole_keys.borrow_mut() = keys)
+            },
+            |change| {
+                let change = Change {
+                    base: None,
+                    ..change
+                };
+                match change.is_abbreviated {
+                    true => {
+                        let key = whole_keys.borrow_mut().pop_front().unwrap_or_default();
+                        changes.push(
+                            Change {
+                                key: &key,
+                                ..change
+                            },
+                            change.key.len(),
+                        );
+                    }
+                    false => changes.push(change, 0),
+                }
+            },
+        )?;
+        Ok(changes)
+    }
+}
+
+/// Passes the index and the value of each of `changes` that has a known row to `visit`. Returns the whole form of each
+/// abbreviated key.
+fn read_bases<B: BaseRows>(
+    base: &B,
+    changes: &[Change<'_>],
+    visit: &mut dyn FnMut(usize, &[u8]),
+) -> Result<VecDeque<Vec<u8>>, B::Error> {
+    let select_keys = |is_abbreviated| -> (Vec<_>, Vec<_>) {
+        let changes = changes.iter().enumerate();
+        let selected = changes
+            .filter(|(_, change)| change.is_base_known && change.is_abbreviated == is_abbreviated);
+        selected.map(|(index, change)| (index, change.key)).unzip()
+    };
+    let (indexes, keys) = select_keys(false);
+    base.get_sorted(&keys, &mut |offset, value| visit(indexes[offset], value))?;
+    let ((indexes, prefixes), mut whole_keys) = (select_keys(true), VecDeque::new());
+    base.seek_prefixes(&prefixes, &mut |offset, key, value| {
+        if key.starts_with(prefixes[offset]) {
+            whole_keys.push_back(key.to_vec());
+            visit(indexes[offset], value);
+        }
+    })?;
+    match whole_keys.len() == prefixes.len() {
+        true => Ok(whole_keys),
+        false => Err(DecodeError::Invalid("abbreviated key of a piece").into()),
     }
 }
 
@@ -78,7 +159,7 @@ pub fn read_plain_pieces<E: From<StoreError>>(
     let (mut hash, mut changes) = (header.compute_initial_hash(), ChangeList::default());
     let mut read_piece = |index, changes: &mut ChangeList| -> Result<bool, StoreError> {
         match StepFrame::decode(&frames.read_frame(index)?)? {
-            StepFrame::Piece(bytes) => {
+            StepFrame::Piece(_, bytes) => {
                 let rows = decompress_bytes(&bytes)?;
                 hash = extend_hash(hash, &rows);
                 changes.decode(&rows, false)?;

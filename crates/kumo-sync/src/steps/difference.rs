@@ -13,7 +13,7 @@ use super::{
 };
 
 pub(super) const DIRECTORY: &str = "differences";
-const FORMAT_VERSION: u8 = 1;
+const FORMAT_VERSION: u8 = 2;
 /// A block ends at this many bytes of keys and values. A merge has one block of each difference in memory.
 const BLOCK_BYTES: usize = 128 << 10;
 /// The most differences that are kept, which is a week of the fleet's usual writes, and their greatest total size.
@@ -108,19 +108,22 @@ impl DifferenceWriter {
         })
     }
 
-    /// Appends a row whose key is greater than all previous ones.
+    /// Appends a row whose key is greater than all previous ones. Unless `unique_length` is 0, no base row and no changed
+    /// row before it starts with that many bytes of the key.
     pub fn push_row(
         &mut self,
         key: &[u8],
-        base: Option<&[u8]>,
-        value: Option<&[u8]>,
+        unique_length: usize,
+        [base, value]: [Option<&[u8]>; 2],
     ) -> Result<(), StoreError> {
-        self.block.push(Change {
+        let change = Change {
             key,
+            is_abbreviated: false,
             is_base_known: true,
             base,
             value,
-        });
+        };
+        self.block.push(change, unique_length);
         match self.block.count_bytes() >= BLOCK_BYTES {
             true => self.write_block(),
             false => Ok(()),
@@ -192,8 +195,23 @@ impl DifferenceCursor {
     }
 
     #[inline]
+    pub fn get_key(&self) -> &[u8] {
+        self.block.get_key(self.row_index)
+    }
+
+    #[inline]
     pub fn get_change(&self) -> Change<'_> {
         self.block.get(self.row_index)
+    }
+
+    #[inline]
+    pub fn get_unique_length(&self) -> usize {
+        self.block.get_unique_length(self.row_index)
+    }
+
+    /// The number of blocks that it has not begun.
+    pub fn count_unread_blocks(&self) -> usize {
+        self.frames.count_frames() - 1 - self.next_frame_index
     }
 
     /// Moves to the next row, and returns whether there is one.
@@ -215,11 +233,8 @@ impl DifferenceCursor {
 impl Ord for DifferenceCursor {
     #[inline]
     fn cmp(&self, other: &Self) -> Ordering {
-        compare_keys(
-            other.block.get_key(other.row_index),
-            self.block.get_key(self.row_index),
-        )
-        .then(other.info.start_count.cmp(&self.info.start_count))
+        compare_keys(other.get_key(), self.get_key())
+            .then(other.info.start_count.cmp(&self.info.start_count))
     }
 }
 

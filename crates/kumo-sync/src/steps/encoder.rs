@@ -87,11 +87,11 @@ impl StepEncoder {
             let rows = changes.encode(false);
             self.hash = extend_hash(self.hash, &rows);
             let bytes = match &mut self.model {
-                Some(model) => model.encode_piece(&Vec::from_iter(changes.iter())),
+                Some(model) => model.encode_piece(&changes.list_abbreviated()),
                 None => compress_bytes(&rows),
             };
             (self.output).append_frame(
-                &StepFrame::Piece(bytes.into()).encode(),
+                &StepFrame::Piece(self.merger.measure_progress(), bytes.into()).encode(),
                 self.reserved_bytes,
             )?;
         }

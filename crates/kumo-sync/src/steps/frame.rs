@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::change_list::{compress_bytes, decompress_bytes};
 
-const FORMAT_VERSION: u8 = 1;
+const FORMAT_VERSION: u8 = 2;
 
 /// Names a step by its checkpoint counts. Every confirmer computes the same rows for it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -39,8 +39,8 @@ impl StepId {
 pub enum StepFrame {
     /// The first frame, with an encoded [`StepHeader`].
     Header(Bytes, Signed),
-    /// Rows.
-    Piece(Bytes),
+    /// The approximate share of the step up to this piece, in units of 1/256, and rows.
+    Piece(u8, Bytes),
     /// The last frame, which signs the rows.
     End(Signed),
 }
@@ -54,6 +54,14 @@ impl StepFrame {
     /// Parses the bytes of one frame.
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
         codec::decode_within("step frame", bytes, codec::MemoryLimit::Unlimited)
+    }
+
+    /// The share of its step up to the piece with `bytes`, in units of 1/256.
+    pub fn read_progress(bytes: &[u8]) -> Option<u8> {
+        match bytes {
+            [1, progress, ..] => Some(*progress),
+            _ => None,
+        }
     }
 
     /// Whether `bytes` are those of a last frame.

@@ -4,11 +4,39 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use kumo_chain::{ChainState, Genesis, Member, Role};
 use kumo_log::Keypair;
-use kumo_store::{FileSystem, FrameList, MemoryFileSystem, StoreError};
+use kumo_store::{
+    FileSystem, FrameList, MemoryFileSystem, StoreError, view_store::count_common_prefix,
+};
 
 use super::*;
 
 type Rows = BTreeMap<Vec<u8>, Vec<u8>>;
+
+impl BaseRows for Rows {
+    type Error = StoreError;
+
+    fn get_sorted(
+        &self,
+        keys: &[&[u8]],
+        visit: &mut dyn FnMut(usize, &[u8]),
+    ) -> Result<(), StoreError> {
+        let values = keys.iter().map(|key| self.get(*key)).enumerate();
+        values.for_each(|(index, value)| value.into_iter().for_each(|value| visit(index, value)));
+        Ok(())
+    }
+
+    fn seek_prefixes(
+        &self,
+        prefixes: &[&[u8]],
+        visit: &mut impl FnMut(usize, &[u8], &[u8]),
+    ) -> Result<(), StoreError> {
+        for (index, prefix) in prefixes.iter().enumerate() {
+            (self.range(prefix.to_vec()..).take(1))
+                .for_each(|(key, value)| visit(index, key, value));
+        }
+        Ok(())
+    }
+}
 
 /// Each difference spans this many checkpoints, and each checkpoint writes this many rows.
 const DIFFERENCE_LENGTH: usize = 2;
@@ -93,7 +121,10 @@ fn apply_writes(writes: &[[u8; 2]]) -> Vec<Rows> {
     for writes in writes[..writes.len().min(MAX_WRITE_COUNT)].chunks(CHECKPOINT_WRITE_COUNT) {
         let mut rows = views[views.len() - 1].clone();
         for &[key, value] in writes {
-            let key = vec![b's' + key % 2, b'a' + key % 3, 0, key % 12];
+            let key = match key {
+                ..160 => vec![b's' + key % 2, b'a' + key % 3, 0, key % 12],
+                _ => format!("t{:04b}-name-of-a-task", key % 16).into(),
+            };
             match value {
                 0..64 => rows.remove(&key),
                 64..68 => rows.insert(key, vec![b' '; 32 << 10]),
@@ -122,11 +153,13 @@ fn write_differences(file_system: &Arc<dyn FileSystem>, views: &[Rows]) -> Diffe
         };
         let metadata = [start_count, end_count].map(|count| vec![count as u8]);
         let mut writer = DifferenceWriter::create(file_system, info, metadata, 0).unwrap();
+        let mut previous_key = &[][..];
         for key in std::collections::BTreeSet::from_iter(views.iter().flat_map(Rows::keys)) {
             let values = Vec::from_iter(views.iter().map(|rows| rows.get(key).map(Vec::as_slice)));
+            let length = count_common_prefix(std::mem::replace(&mut previous_key, key), key) + 1;
             if values.iter().any(|value| *value != values[0]) {
-                writer
-                    .push_row(key, values[0], values[DIFFERENCE_LENGTH])
+                let unique_length = length * usize::from(values[0].is_some());
+                (writer.push_row(key, unique_length, [values[0], values[DIFFERENCE_LENGTH]]))
                     .unwrap();
             }
         }
@@ -149,19 +182,14 @@ fn apply_frames(
         FrameList::create(file_system, "steps/plain")?,
         StepDecoder::default(),
     );
-    let read_base = |keys: &[&[u8]], visit: &mut dyn FnMut(usize, &[u8])| {
-        let values = keys.iter().map(|key| base.get(*key)).enumerate();
-        values.for_each(|(index, value)| value.into_iter().for_each(|value| visit(index, value)));
-        Ok::<_, StoreError>(())
-    };
     for (index, frame) in frames.iter().enumerate() {
         let frame = match encoding {
             Encoding::Plain => frame.clone(),
-            Encoding::Modeled => decoder.decode_frame(frame, read_base)?,
+            Encoding::Modeled => decoder.decode_frame(frame, base)?,
         };
         if is_resumed && index == 1 {
             decoder = StepDecoder::default();
-            decoder.learn_frame(&frame, read_base)?;
+            decoder.learn_frame(&frame, base)?;
         }
         plain_frames.append_frame(&frame, 0)?;
     }

@@ -7,9 +7,9 @@ use std::{
 
 use kumo_compress::Change;
 use kumo_log::DecodeError;
-use kumo_store::{FileSystem, StoreError};
+use kumo_store::{FileSystem, StoreError, view_store::count_common_prefix};
 
-use super::{ChangeList, DifferenceInfo, difference::DifferenceCursor};
+use super::{ChangeList, DifferenceInfo, difference::DifferenceCursor, is_prefix_useful};
 
 /// A piece ends at this many bytes of new values, and [`ROW_OVERHEAD_BYTES`] per row. A modeled one then has about 4 kB,
 /// which is all that an outage or a restart loses.
@@ -21,7 +21,11 @@ const MAX_PIECE_CONTENT_BYTES: usize = 1 << 20;
 /// Yields the changed rows of a step by ascending key.
 pub struct StepMerger {
     last_start_count: u64,
-    cursors: BinaryHeap<DifferenceCursor>,
+    cursors: BinaryHeap<Box<DifferenceCursor>>,
+    /// The blocks after the first of each difference.
+    block_count: usize,
+    /// The key of the last row of any difference.
+    key: Vec<u8>,
 }
 
 impl StepMerger {
@@ -39,16 +43,29 @@ impl StepMerger {
                 return Err(DecodeError::Invalid("start of a difference").into());
             }
             if cursor.advance()? {
-                cursors.push(cursor);
+                cursors.push(Box::new(cursor));
             }
         }
-        Ok((
-            Self {
-                last_start_count,
-                cursors,
-            },
-            view_metadata.unwrap_or_default(),
-        ))
+        let merger = Self {
+            last_start_count,
+            block_count: cursors
+                .iter()
+                .map(|cursor| cursor.count_unread_blocks())
+                .sum(),
+            cursors,
+            key: Vec::new(),
+        };
+        Ok((merger, view_metadata.unwrap_or_default()))
+    }
+
+    /// The share of the differences that it has read, in units of 1/256.
+    pub fn measure_progress(&self) -> u8 {
+        let unread_count: usize = self
+            .cursors
+            .iter()
+            .map(|cursor| cursor.count_unread_blocks())
+            .sum();
+        ((self.block_count - unread_count) * 256 / (self.block_count + 1)) as u8
     }
 
     /// Replaces `changes` by the rows of the next piece, each with its first base and its last value.
@@ -57,32 +74,46 @@ impl StepMerger {
     /// it ends as it began.
     pub fn merge_piece(&mut self, changes: &mut ChangeList) -> Result<(), StoreError> {
         changes.clear();
-        let (mut versions, mut byte_count) = (ChangeList::default(), 0);
+        let (mut base_bytes, mut value_bytes, mut byte_count) = (Vec::new(), Vec::new(), 0);
         while byte_count < PIECE_BYTES
             && changes.count_bytes() < MAX_PIECE_CONTENT_BYTES
             && let Some(oldest) = self.cursors.peek()
         {
-            let is_base_known = oldest.info.start_count >= self.last_start_count;
-            versions.clear();
-            while let Some(mut cursor) = (self.cursors.peek_mut()).filter(|cursor| {
-                versions.is_empty() || cursor.get_change().key == versions.get_key(0)
-            }) {
-                versions.push(cursor.get_change());
+            let (first, is_base_known) = (
+                oldest.get_change(),
+                oldest.info.start_count >= self.last_start_count,
+            );
+            // A row that precedes this one at any start either has changed, or still does in `oldest`.
+            let unique_length = Some(oldest.get_unique_length())
+                .filter(|length| *length > 0 && is_base_known)
+                .map(|length| length.max(count_common_prefix(&self.key, first.key) + 1))
+                .filter(|length| is_prefix_useful(first.key, *length));
+            first.key.clone_into(&mut self.key);
+            let base = first.base.filter(|_| is_base_known);
+            base.unwrap_or_default().clone_into(&mut base_bytes);
+            let (base, mut has_value) = (base.map(|_| &base_bytes[..]), false);
+            while let Some(mut cursor) =
+                (self.cursors.peek_mut()).filter(|cursor| cursor.get_key() == self.key)
+            {
+                let value = cursor.get_change().value;
+                value.unwrap_or_default().clone_into(&mut value_bytes);
+                has_value = value.is_some();
                 let has_row = cursor.advance();
                 if !matches!(has_row, Ok(true)) {
                     PeekMut::pop(cursor);
                     has_row?;
                 }
             }
-            let (first, value) = (versions.get(0), versions.get(versions.len() - 1).value);
-            if !is_base_known || first.base != value {
-                let base = first.base.filter(|_| is_base_known);
-                changes.push(Change {
-                    key: first.key,
+            let value = has_value.then_some(&value_bytes[..]);
+            if !is_base_known || base != value {
+                let change = Change {
+                    key: &self.key,
+                    is_abbreviated: false,
                     is_base_known,
                     base,
                     value,
-                });
+                };
+                changes.push(change, unique_length.unwrap_or(0));
                 byte_count += ROW_OVERHEAD_BYTES + value.map_or(0, <[u8]>::len);
             }
         }

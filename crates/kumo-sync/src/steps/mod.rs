@@ -15,8 +15,8 @@ mod merger;
 mod message;
 mod planner;
 
-pub use change_list::ChangeList;
-pub use decoder::{StepDecoder, read_plain_pieces};
+pub use change_list::{ChangeList, is_prefix_useful};
+pub use decoder::{BaseRows, StepDecoder, read_plain_pieces};
 pub use difference::{DifferenceIndex, DifferenceInfo, DifferenceWriter, StepPlan};
 pub use encoder::StepEncoder;
 pub use frame::{Signed, StepFrame, StepHeader, StepId};

@@ -6,10 +6,12 @@
 mod filter;
 mod layer;
 mod range_hashes;
+mod seek;
 mod stack;
 
 pub(crate) use layer::{Layer, LayerList};
 pub(crate) use range_hashes::{RangeHashes, compute_rows_hash};
+pub(crate) use seek::{measure_unique_lengths, seek_prefixes};
 pub(crate) use stack::RowStack;
 
 /// The key of the row with the key at which the sweep for expired rows continues.

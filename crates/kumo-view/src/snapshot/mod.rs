@@ -73,6 +73,16 @@ impl ConfirmedCapture {
         let rows = self.rows.read().clone();
         rows.get_sorted(keys, visit)
     }
+
+    /// Calls `visit(index, key, value)` with the first row that does not sort before `prefixes[index]`. They must ascend,
+    /// and find distinct rows.
+    pub fn seek_prefixes(
+        &self,
+        prefixes: &[&[u8]],
+        visit: &mut impl FnMut(usize, &[u8], &[u8]),
+    ) -> Result<(), ViewError> {
+        crate::rows::seek_prefixes(self, prefixes, visit)
+    }
 }
 
 impl Rows for ConfirmedCapture {

@@ -4,7 +4,7 @@ use std::{collections::VecDeque, sync::Arc};
 
 use crate::{
     ConfirmedPoint, ViewError,
-    rows::{Layer, LayerList, RowStack},
+    rows::{Layer, LayerList, RowStack, measure_unique_lengths},
 };
 
 /// The most memory of the changes that the replica has not taken. Beyond it they are discarded.
@@ -13,9 +13,10 @@ const MAX_RECORDED_BYTES: usize = 96 << 20;
 const MAX_LOOKUP_ROWS: usize = 4096;
 const MAX_LOOKUP_BYTES: usize = 1 << 20;
 
-/// Receives a key, its earlier value and its later value.
+/// Receives a key, its earlier value and its later value. The number is the length of a prefix of the key that no other
+/// earlier or changed row before it has, or 0 if that was not measured.
 pub type ChangeVisitor<'a> =
-    dyn FnMut(&[u8], Option<&[u8]>, Option<&[u8]>) -> Result<(), ViewError> + 'a;
+    dyn FnMut(&[u8], usize, [Option<&[u8]>; 2]) -> Result<(), ViewError> + 'a;
 
 /// The changes of the confirmed view between two points. It shares their memory with the view.
 pub struct ViewChanges {
@@ -70,8 +71,12 @@ impl ViewChanges {
     }
 
     /// Visits each row that differs from its earlier value at any checkpoint up to `end`, by ascending key. Its two
-    /// values may be equal.
-    pub fn visit_changes(mut self, visit: &mut ChangeVisitor<'_>) -> Result<(), ViewError> {
+    /// values may be equal. It measures the unique prefix of an earlier row if `is_prefix_useful` for its least length.
+    pub fn visit_changes(
+        mut self,
+        is_prefix_useful: fn(&[u8], usize) -> bool,
+        visit: &mut ChangeVisitor<'_>,
+    ) -> Result<(), ViewError> {
         self.restored_keys.sort_unstable();
         self.restored_keys.dedup();
         let mut restored_keys = self.restored_keys.iter().map(|key| &key[..]).peekable();
@@ -79,6 +84,8 @@ impl ViewChanges {
             start_rows: &self.start_rows,
             rows: Layer::default(),
             is_restored: Vec::new(),
+            previous_key: Vec::new(),
+            is_prefix_useful,
             visit,
         };
         LayerList::concat(self.layers.iter()).visit_rows(|key, value| {
@@ -100,6 +107,9 @@ struct Lookup<'a, 'b> {
     rows: Layer,
     /// For each of `rows`, whether its later value is the earlier one.
     is_restored: Vec<bool>,
+    /// The key before `rows`.
+    previous_key: Vec<u8>,
+    is_prefix_useful: fn(&[u8], usize) -> bool,
     visit: &'a mut ChangeVisitor<'b>,
 }
 
@@ -128,13 +138,46 @@ impl Lookup<'_, '_> {
             ranges[index] = Some(bytes.len()..bytes.len() + value.len());
             bytes.extend_from_slice(value);
         })?;
-        for (((key, value), range), is_restored) in
-            rows.iter().zip(ranges).zip(self.is_restored.drain(..))
-        {
-            let earlier = range.map(|range| &bytes[range]);
-            (self.visit)(key, earlier, if is_restored { earlier } else { value })?;
+        let unique_lengths = self.measure_unique_lengths(&keys, |index| ranges[index].is_some())?;
+        for (index, (key, value)) in rows.iter().enumerate() {
+            let earlier = ranges[index].clone().map(|range| &bytes[range]);
+            let later = if self.is_restored[index] {
+                earlier
+            } else {
+                value
+            };
+            (self.visit)(key, unique_lengths[index], [earlier, later])?;
         }
+        self.is_restored.clear();
         Ok(())
+    }
+
+    fn measure_unique_lengths(
+        &mut self,
+        keys: &[&[u8]],
+        has_row: impl Fn(usize) -> bool,
+    ) -> Result<Vec<usize>, ViewError> {
+        let (mut indexes, mut lengths) = (Vec::new(), Vec::new());
+        for (index, key) in keys.iter().enumerate() {
+            if !has_row(index) || !(self.is_prefix_useful)(key, 1) {
+                continue;
+            }
+            let previous = index
+                .checked_sub(1)
+                .map_or(&self.previous_key[..], |index| keys[index]);
+            let pairs = std::iter::zip(previous, *key);
+            let length = pairs.take_while(|(left, right)| left == right).count() + 1;
+            if (self.is_prefix_useful)(key, length) {
+                indexes.push(index);
+                lengths.push(length);
+            }
+        }
+        let selected = Vec::from_iter(indexes.iter().map(|&index| keys[index]));
+        measure_unique_lengths(self.start_rows, &selected, &mut lengths)?;
+        self.previous_key = keys.last().copied().unwrap_or_default().to_vec();
+        let mut all_lengths = vec![0; keys.len()];
+        (indexes.into_iter().zip(lengths)).for_each(|(index, length)| all_lengths[index] = length);
+        Ok(all_lengths)
     }
 }
 

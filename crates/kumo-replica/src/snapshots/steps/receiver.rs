@@ -125,15 +125,12 @@ impl StepReceiver {
 
     pub fn get_progress(&self) -> Option<SnapshotProgress> {
         let step = self.iter_active().next_back()?;
-        let frame_count = u64::from(step.describe_part().frame_count);
+        let [chunk_count, byte_count] = step.estimate_size();
         Some(SnapshotProgress {
             confirmed_length: step.point.digest.length,
-            byte_count: step.header.estimated_bytes,
-            chunk_count: match step.is_received {
-                true => frame_count,
-                false => step.header.estimated_frame_count.max(frame_count + 1),
-            },
-            stored_chunk_count: frame_count,
+            byte_count,
+            chunk_count,
+            stored_chunk_count: step.describe_part().frame_count.into(),
         })
     }
 

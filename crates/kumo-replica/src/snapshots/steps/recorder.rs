@@ -4,7 +4,7 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use kumo_log::codec;
 use kumo_store::{FileSystem, Storage};
-use kumo_sync::steps::{DifferenceIndex, DifferenceInfo, DifferenceWriter};
+use kumo_sync::steps::{DifferenceIndex, DifferenceInfo, DifferenceWriter, is_prefix_useful};
 use kumo_view::{ViewChanges, ViewError, ViewHandle};
 
 use super::StepJobOutput;
@@ -12,6 +12,9 @@ use crate::{SnapshotConfig, context::Context};
 
 /// Under load, a difference covers this many snapshot intervals. Every confirmer ends one at each such multiple.
 const SHARED_INTERVAL_COUNT: u64 = 4;
+/// Load starts if no difference was due for this long. Its first differences cover one interval each: subscribers change
+/// from checkpoints to steps within them, and a step cannot use the old values of the difference that it starts in.
+const IDLE_DURATION: Duration = Duration::from_secs(10);
 /// The longest wait for such a multiple that the announced backlog will reach.
 const MAX_DELAY: Duration = Duration::from_secs(2);
 /// A difference ends within a snapshot interval only if its changes have this size, so that few are small.
@@ -26,6 +29,8 @@ pub(crate) struct Recorder {
     next_count: Option<u64>,
     /// When the recorded changes stop waiting for further ones.
     write_at: Option<Duration>,
+    /// Until when the present load lasts, and the confirmed length at its start.
+    load: (Duration, u64),
     has_unlisted_files: bool,
 }
 
@@ -41,6 +46,7 @@ impl Recorder {
             running_count: None,
             next_count: None,
             write_at: None,
+            load: (Duration::ZERO, 0),
             has_unlisted_files: false,
         }
     }
@@ -124,11 +130,22 @@ impl Recorder {
         {
             return None;
         }
-        let interval = interval * SHARED_INTERVAL_COUNT;
+        let now = context.env.now();
+        let load_length = if now < self.load.0 {
+            self.load.1
+        } else {
+            start_length
+        };
+        self.load = (now + IDLE_DURATION, load_length);
+        let interval =
+            match start_length.saturating_sub(load_length) < interval * SHARED_INTERVAL_COUNT {
+                true => interval,
+                false => interval * SHARED_INTERVAL_COUNT,
+            };
         let shared_length = (start_length / interval + 1) * interval;
         let expected_length = (context.storage.chain().confirmed_length())
             .saturating_add(context.peers.get_fleet_backlog());
-        let write_at = *self.write_at.get_or_insert(context.env.now() + MAX_DELAY);
+        let write_at = *self.write_at.get_or_insert(now + MAX_DELAY);
         if recorded.back()?.end.digest.length < shared_length
             && expected_length >= shared_length
             && !context.env.is_due(write_at)
@@ -176,6 +193,8 @@ fn write_difference(
     };
     let metadata = [changes.start, changes.end].map(|point| codec::encode(&point));
     let mut writer = DifferenceWriter::create(file_system, info, metadata, reserved_bytes)?;
-    changes.visit_changes(&mut |key, base, value| Ok(writer.push_row(key, base, value)?))?;
+    changes.visit_changes(is_prefix_useful, &mut |key, unique_length, values| {
+        Ok(writer.push_row(key, unique_length, values)?)
+    })?;
     Ok(writer.finish()?)
 }

@@ -12,7 +12,7 @@ use kumo_chain::ChainState;
 use kumo_log::{DecodeError, codec};
 use kumo_store::{FileSystem, FrameList, Storage, StoreError};
 use kumo_sync::steps::{
-    Encoding, PartialStep, StepDecoder, StepFrame, StepHeader, StepId, StepRequest,
+    BaseRows, Encoding, PartialStep, StepDecoder, StepFrame, StepHeader, StepId, StepRequest,
     read_plain_pieces,
 };
 use kumo_view::{ChangeSource, ConfirmedCapture, ConfirmedPoint, ViewError, ViewHandle};
@@ -25,9 +25,33 @@ const DIRECTORY: &str = "steps";
 const JOB_FRAME_COUNT: usize = 32;
 /// How often a view is checked that has yet to reach the start of a step.
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// The size of a step is extrapolated from this [progress](StepFrame::read_progress) on.
+const MIN_PROGRESS: u8 = 16;
 /// The most installed steps that are kept for the site, and their greatest total size.
 const MAX_INSTALLED_COUNT: usize = 64;
 const MAX_INSTALLED_BYTES: u64 = 128 << 20;
+
+struct CapturedRows(ConfirmedCapture);
+
+impl BaseRows for CapturedRows {
+    type Error = ViewError;
+
+    fn get_sorted(
+        &self,
+        keys: &[&[u8]],
+        visit: &mut dyn FnMut(usize, &[u8]),
+    ) -> Result<(), ViewError> {
+        self.0.get_sorted(keys, visit)
+    }
+
+    fn seek_prefixes(
+        &self,
+        prefixes: &[&[u8]],
+        visit: &mut impl FnMut(usize, &[u8], &[u8]),
+    ) -> Result<(), ViewError> {
+        self.0.seek_prefixes(prefixes, visit)
+    }
+}
 
 /// A step that has arrived in whole or in part.
 pub(crate) struct PendingStep {
@@ -41,6 +65,8 @@ pub(crate) struct PendingStep {
     modeled: Option<ModeledFrames>,
     /// Whether its last frame has arrived.
     pub is_received: bool,
+    /// The [progress](StepFrame::read_progress) of the last piece that this process has received, or 0.
+    progress: u8,
 }
 
 /// The frames of a step that is not wholly decoded. An empty one stands for a frame that has arrived plain.
@@ -94,11 +120,30 @@ impl PendingStep {
         }
     }
 
+    /// The expected number of its frames and of their bytes. The header's estimates apply until the pieces tell better.
+    pub fn estimate_size(&self) -> [u64; 2] {
+        let (frames, _) = self.get_received_frames();
+        let received = [frames.count_frames() as u64, frames.count_bytes()];
+        let [frame_count, byte_count] = match self.progress {
+            _ if self.is_received => return received,
+            ..MIN_PROGRESS => [
+                self.header.estimated_frame_count,
+                self.header.estimated_bytes,
+            ],
+            progress => received.map(|count| count * 256 / u64::from(progress)),
+        };
+        [
+            frame_count.max(received[0] + 1),
+            byte_count.max(received[1]),
+        ]
+    }
+
     pub fn append_frame(&mut self, bytes: &[u8], reserved_bytes: u64) -> Result<(), StoreError> {
         self.get_received_frames()
             .0
             .append_frame(bytes, reserved_bytes)?;
         self.is_received = StepFrame::is_end(bytes);
+        self.progress = StepFrame::read_progress(bytes).unwrap_or(0);
         Ok(())
     }
 
@@ -156,15 +201,14 @@ impl PendingStep {
         );
         modeled.next_index = indexes.end;
         env.start_urgent_job(move || {
-            let read_base =
-                |keys: &[&[u8]], visit: &mut dyn FnMut(usize, &[u8])| base.get_sorted(keys, visit);
+            let base = CapturedRows(base);
             let result = indexes.into_iter().try_fold(false, |_, index| {
                 let frame = frames.read_frame(index)?;
                 if frame.is_empty() {
-                    return (decoder.learn_frame(&plain_frames.read_frame(index)?, read_base))
+                    return (decoder.learn_frame(&plain_frames.read_frame(index)?, &base))
                         .map(|()| false);
                 }
-                let frame = decoder.decode_frame(&frame, read_base)?;
+                let frame = decoder.decode_frame(&frame, &base)?;
                 if index == plain_frames.count_frames() {
                     plain_frames.append_frame(&frame, reserved_bytes)?;
                 }
@@ -295,6 +339,7 @@ impl StepStore {
             plain_frames,
             modeled,
             is_received,
+            progress: 0,
         });
         Ok(())
     }
