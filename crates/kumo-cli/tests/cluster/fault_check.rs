@@ -74,3 +74,15 @@ fn writes_with_both_kinds_of_key_are_repeated_after_each_kind_of_disk_loss() {
         }
     }
 }
+
+#[test]
+fn devices_catch_up_by_steps_after_an_absence() {
+    let report = Sandbox::new().run_json(
+        "check --absence-operations 140000 --seconds 2 --confirmers 1 --camps 1 --devices 2 --rate 40 --backlog 400",
+    );
+    assert_eq!(report["violation_count"], 0, "{report}");
+    assert!(
+        report["counts"]["nodes_with_steps"].as_u64() > Some(0),
+        "{report}"
+    );
+}

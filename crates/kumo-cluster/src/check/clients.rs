@@ -71,13 +71,7 @@ pub fn spawn_clients(
             .then(|| Arc::new(Mutex::new(workload.generate_live(node))) as SharedLines);
         let mut create_client = || Client {
             rich_operations: rich_operations.clone(),
-            recorder: recorder.clone(),
-            node,
-            random: ChaCha8Rng::from_rng(&mut random),
-            lengths: Lengths::default(),
-            saved_writes: Vec::new(),
-            reservation: None,
-            has_decisions: false,
+            ..Client::new(recorder, node, ChaCha8Rng::from_rng(&mut random))
         };
         let share = (1.0 / rank as f64 / total_weight + 1.0 / node_count as f64) / 2.0;
         let rate = f64::from(load.rate) * share;
@@ -90,6 +84,25 @@ pub fn spawn_clients(
         }
     }
     Ok(())
+}
+
+/// Saves `operation_count` operations on `node` in batches.
+pub async fn write_operations(
+    recorder: &Arc<Recorder>,
+    node: usize,
+    seed: u64,
+    operation_count: usize,
+) {
+    let mut client = Client::new(
+        recorder,
+        node,
+        ChaCha8Rng::seed_from_u64(seed.rotate_left(32)),
+    );
+    for start in (0..operation_count).step_by(BACKLOG_BATCH_SIZE) {
+        let count = BACKLOG_BATCH_SIZE.min(operation_count - start);
+        let operations = (0..count).map(|_| client.draw_operation()).collect();
+        client.write_operations(operations, "precheck=false").await;
+    }
 }
 
 /// A stream of JSON operations that the clients of one node share.
@@ -111,6 +124,19 @@ struct Client {
 }
 
 impl Client {
+    fn new(recorder: &Arc<Recorder>, node: usize, random: ChaCha8Rng) -> Self {
+        Self {
+            rich_operations: None,
+            recorder: recorder.clone(),
+            node,
+            random,
+            lengths: Lengths::default(),
+            saved_writes: Vec::new(),
+            reservation: None,
+            has_decisions: false,
+        }
+    }
+
     async fn run_requests(mut self, requests_per_second: f64) {
         while !self.recorder.is_stopping() {
             let gap = -(1.0 - self.random.random::<f64>()).ln() / requests_per_second;

@@ -1,6 +1,7 @@
 //! `kumo check`: records what clients send and get back while nodes fail, and checks the record
 //! against each promise of `docs/guarantees.md`.
 
+mod absence;
 mod admin;
 mod clients;
 mod convergence;
@@ -26,6 +27,7 @@ use serde::Deserialize;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
+use crate::emulator::{LinkArgs, ProfileName};
 use crate::launcher::{Cluster, ClusterConfig, ClusterPlan, HostArgs, Node, Placement, read_json};
 use crate::output::{print_result, print_step};
 use crate::tasks::{run_command, run_with_timeout};
@@ -38,6 +40,9 @@ use schedule::Schedule;
 
 /// The body of a retry that must be refused.
 const MISMATCHED_OPERATION: &str = r#"{"type":"kv.put","key":"mismatch","value":0}"#;
+/// A run of this many seconds starts with an absence of [`DEFAULT_ABSENCE_OPERATIONS`].
+const MIN_ABSENCE_RUN_SECONDS: u64 = 60;
+const DEFAULT_ABSENCE_OPERATIONS: usize = 200_000;
 const STOP_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -58,6 +63,10 @@ pub struct CheckArguments {
     devices: usize,
     #[command(flatten)]
     load: LoadArgs,
+    /// Operations that all local devices miss at the start. They must then catch up by steps, which takes about
+    /// 200000 [default: 200000 with at least 60 --seconds, and otherwise 0].
+    #[arg(long, value_name = "COUNT", conflicts_with_all = ["upgrade_from", "nodes", "hub_hosts", "load_record"])]
+    absence_operations: Option<usize>,
     /// How long the nodes may take to agree after the last fault.
     #[arg(long, default_value_t = 120)]
     convergence_seconds: u64,
@@ -135,8 +144,15 @@ impl CheckArguments {
             self.period_entries.unwrap_or(plan.parameters.period_length);
         let mut config = ClusterConfig::new(plan)?;
         config.directory.clone_from(&self.directory);
+        let links = LinkArgs {
+            links: ProfileName::Field,
+            ..LinkArgs::default()
+        };
         let is_local = self.hosts.hub_hosts.is_empty();
         config.plan.has_single_founder = is_local;
+        if is_local && self.count_absence_operations() > 0 {
+            config.links.camp_uplink = links.build_profile().camp_uplink;
+        }
         if let Some(path) = &self.upgrade_from {
             config.executable.clone_from(path);
             config.plan.rules_version = self.rules_version.unwrap_or(1);
@@ -162,6 +178,13 @@ impl CheckArguments {
         self.drive_nodes(nodes, local).await
     }
 
+    fn count_absence_operations(&self) -> usize {
+        let is_default = self.seconds >= MIN_ABSENCE_RUN_SECONDS
+            && self.upgrade_from.is_none()
+            && self.devices > 0;
+        (self.absence_operations).unwrap_or(DEFAULT_ABSENCE_OPERATIONS * usize::from(is_default))
+    }
+
     async fn wait_for_end(&self, duration: Duration) {
         let start = Instant::now();
         while start.elapsed() < duration && !self.stop_file.as_deref().is_some_and(Path::exists) {
@@ -183,12 +206,20 @@ impl CheckArguments {
         clients::spawn_clients(&recorder, self.load, &mut tasks)?;
         followers::spawn_clients(&recorder, self.load.seed, &mut tasks);
         statuses::spawn_clients(&recorder, &mut tasks);
-        admins.spawn_clients(self.load.seed, &mut tasks);
         let retries = retries::spawn_clients(&recorder, timeout);
         tasks.spawn(print_progress(recorder.clone()));
         print_step(format_args!("started at Unix time {}", fault::read_clock()));
         let duration = Duration::from_secs(self.seconds);
         let run_to_end = async {
+            // A change of the hubs would end the steps.
+            if let Some((cluster, _)) = local
+                .as_ref()
+                .filter(|_| self.count_absence_operations() > 0)
+            {
+                let load = (self.load.seed, self.count_absence_operations());
+                absence::run_absence(cluster, &recorder, load, timeout).await?;
+            }
+            admins.spawn_clients(self.load.seed, &mut tasks);
             match &local {
                 Some((cluster, early_backups)) => {
                     let (seed, truck_size) = (self.load.seed, self.load.truck_devices);

@@ -224,6 +224,16 @@ pub struct Status {
     pub problems: Vec<String>,
     pub confirmer_state: Option<String>,
     pub peers: Vec<Peer>,
+    #[serde(default)]
+    pub counters: StepCounters,
+}
+
+/// The steps that a process has installed, and those that it could not use. Release 0.4.0 has neither counter.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct StepCounters {
+    pub steps_installed: u64,
+    pub steps_failed: u64,
 }
 
 /// A linked peer. Only their number is checked.

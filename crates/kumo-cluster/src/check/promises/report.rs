@@ -1,6 +1,6 @@
 //! The result of checking a record.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use serde::Serialize;
@@ -69,11 +69,15 @@ pub struct Report {
 
 impl Report {
     pub(super) fn new(record: &Record) -> Report {
+        let samples =
+            (record.statuses.iter()).filter(|sample| sample.status.counters.steps_installed > 0);
+        let stepping_nodes = BTreeSet::from_iter(samples.map(|sample| sample.node));
         let counts = [
             ("nodes", record.nodes.len()),
             ("requests", record.events.len()),
             ("entries", record.history.len()),
             ("checkpoints", record.checkpoints.len()),
+            ("nodes_with_steps", stepping_nodes.len()),
         ];
         let mut report = Report {
             violation_count: 0,
