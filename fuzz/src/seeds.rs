@@ -16,6 +16,7 @@ use kumo_sync::budget::{
     Allowance, BudgetMessage, Demand, Grant, SiteAccount, SiteReport, SiteState, UplinkRequest,
     ViewDelay,
 };
+use kumo_sync::fleet::hub_report::{HubReport, MemberLag};
 use kumo_sync::replication::{
     Envelope, Message, TopicMessage,
     admission::{AdmissionMessage, HandoverMessage},
@@ -146,6 +147,7 @@ pub fn generate_seeds() -> BTreeMap<&'static str, Vec<Vec<u8>>> {
         HandoverMessage::Skip(heads),
     ];
     messages.extend(handover_messages.map(|message| message.to_message().encode().to_vec()));
+    messages.push(build_hub_report().to_message().encode().to_vec());
     messages.extend(list_budget_messages().map(|message| message.to_message().encode().to_vec()));
     let edits = || (0..48).map(|index| encode_step(index, &[index / 2, index * 5, 0, 1]));
     let list_selectors = || (0..48).chain(FIRST_AGED_SELECTOR..FIRST_AGED_SELECTOR + 48);
@@ -602,6 +604,20 @@ pub(crate) fn generate_hub_queries() -> impl Iterator<Item = String> {
         r#""Unmarked":{"site":"north","start":0,"limit":2}"#,
     ];
     searches.map(|search| format!("{{{search}}}")).into_iter()
+}
+
+/// No member of the sample network lags.
+fn build_hub_report() -> HubReport {
+    HubReport {
+        can_vote: true,
+        problem_count: u32::MAX,
+        backup_time_ms: Some(i64::MIN),
+        lags: vec![MemberLag {
+            key_prefix: [1; 8],
+            seconds: u32::MAX,
+            has_budget: true,
+        }],
+    }
 }
 
 /// The sample network has no budget.

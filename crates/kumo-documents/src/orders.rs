@@ -5,9 +5,9 @@ use std::ops::Range;
 
 use anyhow::{Context, Result, ensure};
 use jiff::Timestamp;
+use kumo_ledger::MAX_LIST_LENGTH;
 use kumo_ledger::audit::PeriodItem;
 use kumo_ledger::query::{self, StockItem};
-use kumo_ledger::{MAX_LIST_LENGTH, MAX_QUANTITY};
 use kumo_view::Rows;
 use maud::html;
 use serde::Serialize;
@@ -15,10 +15,8 @@ use serde_json::{Value, json};
 use utoipa::ToSchema;
 
 use crate::collect_items;
-use crate::report::{
-    SECONDS_PER_DAY, compute_remaining_seconds, list_usable_lots, measure_issue_seconds,
-    sum_issuable_quantity,
-};
+use crate::forecast::projection::{IssueRate, Projection, SECONDS_PER_DAY};
+use crate::report::{compute_remaining_seconds, list_usable_lots};
 use crate::waybill::page::{describe_site, render_document};
 
 /// What a site should order of one item.
@@ -63,12 +61,10 @@ pub fn suggest_order(
         *sum = sum.saturating_add(line.remaining);
     }
     let suggest_line = |totals: PeriodItem| {
-        let seconds = measure_issue_seconds(&totals, elapsed);
+        let rate = IssueRate::measure((&totals).into(), elapsed);
         let lots = usable_lots.get(&totals.item).map_or(&[][..], Vec::as_slice);
-        let needed = (totals.issued as u128 * u128::from(cover_days) * SECONDS_PER_DAY as u128)
-            .div_ceil(seconds as u128)
-            .min(MAX_QUANTITY.into()) as u64;
-        let usable = sum_issuable_quantity(lots, totals.issued, seconds);
+        let needed = rate.compute_demand(i64::from(cover_days) * SECONDS_PER_DAY);
+        let usable = Projection::new(lots, rate).compute_issued_quantity();
         let [in_transit, on_order] =
             [&in_transit, &on_order].map(|sums| sums.get(&totals.item).copied().unwrap_or(0));
         let suggested = [usable, in_transit, on_order]

@@ -12,6 +12,9 @@ use plotters::prelude::*;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::forecast::projection::{IssueRate, NO_EXPIRY, Projection, SECONDS_PER_DAY};
+use crate::forecast::{Supply, sum_quantities};
+
 /// The columns of a report as a table or a CSV file.
 pub const REPORT_COLUMNS: &[&str] = &[
     "site",
@@ -29,7 +32,6 @@ pub const REPORT_COLUMNS: &[&str] = &[
     "usable",
     "days_of_cover",
 ];
-pub(crate) const SECONDS_PER_DAY: i64 = 86_400;
 const MAX_BAR_COUNT: usize = 12;
 const MAX_LABEL_LENGTH: usize = 32;
 /// A bar with less cover is red.
@@ -51,19 +53,11 @@ pub struct ReportLine {
     pub days_of_cover: Option<u64>,
 }
 
-/// A lot that is neither held nor expired.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub struct UsableLot {
-    /// The time until the end of its expiry date, or `i64::MAX` without one.
-    remaining_seconds: i64,
-    quantity: u64,
-}
-
 /// Returns the time from `now` until the end of the expiry date of `row`, or `i64::MAX` without one.
 pub(crate) fn compute_remaining_seconds(row: &query::StockItem, now: Timestamp) -> i64 {
     (row.expires_on.as_ref())
         .and_then(|date| format!("{date}T00:00:00Z").parse::<Timestamp>().ok())
-        .map_or(i64::MAX, |start| {
+        .map_or(NO_EXPIRY, |start| {
             start.as_second() + SECONDS_PER_DAY - now.as_second()
         })
 }
@@ -73,7 +67,7 @@ pub fn list_usable_lots(
     rows: &dyn Rows,
     site: &str,
     now: Timestamp,
-) -> Result<BTreeMap<String, Vec<UsableLot>>, query::QueryError> {
+) -> Result<BTreeMap<String, Vec<Supply>>, query::QueryError> {
     let mut stock =
         crate::collect_items(|request| query::list_stock(rows, Some(site), None, request))?;
     query::StockPolicies::new(rows)?.add_all_fields(&mut stock)?;
@@ -81,62 +75,26 @@ pub fn list_usable_lots(
     for row in stock {
         let remaining_seconds = compute_remaining_seconds(&row, now);
         if !row.held && remaining_seconds > 0 {
-            lots.entry(row.item).or_default().push(UsableLot {
-                remaining_seconds,
+            lots.entry(row.item).or_default().push(Supply {
+                expiry_seconds: remaining_seconds,
+                arrival_seconds: 0,
                 quantity: row.quantity,
+                origin: (),
             });
         }
     }
-    lots.values_mut().for_each(|lots| lots.sort());
+    (lots.values_mut()).for_each(|lots| lots.sort_by_key(|lot| lot.expiry_seconds));
     Ok(lots)
-}
-
-/// Returns the seconds that `lots` last if `issued_quantity` leaves in each `period_seconds`, the first to expire first.
-/// They are multiplied by `issued_quantity`, which keeps them exact.
-fn compute_scaled_cover(lots: &[UsableLot], issued_quantity: i64, period_seconds: i64) -> i128 {
-    lots.iter().fold(0, |start: i128, lot| {
-        let end = start.saturating_add(i128::from(lot.quantity) * i128::from(period_seconds));
-        end.min(start.max(i128::from(lot.remaining_seconds) * i128::from(issued_quantity)))
-    })
-}
-
-/// The same in whole days.
-fn compute_days_of_cover(lots: &[UsableLot], issued_quantity: i64, period_seconds: i64) -> u64 {
-    let seconds =
-        compute_scaled_cover(lots, issued_quantity, period_seconds) / i128::from(issued_quantity);
-    (seconds / i128::from(SECONDS_PER_DAY)).min(kumo_ledger::MAX_QUANTITY.into()) as u64
-}
-
-/// The quantity that is issued in that time.
-pub(crate) fn sum_issuable_quantity(
-    lots: &[UsableLot],
-    issued_quantity: i64,
-    period_seconds: i64,
-) -> u64 {
-    let quantity =
-        compute_scaled_cover(lots, issued_quantity, period_seconds) / i128::from(period_seconds);
-    quantity.min(kumo_ledger::MAX_QUANTITY.into()) as u64
-}
-
-/// Returns the seconds in which the issues of `totals` took place, in a period whose `elapsed` part is given. For an item
-/// without opening stock, that part starts at its first change. A part below one day counts as one.
-pub(crate) fn measure_issue_seconds(totals: &PeriodItem, elapsed: &Range<Timestamp>) -> i64 {
-    let start = (totals.first_change_ms.filter(|_| totals.opening <= 0))
-        .map_or(elapsed.start.as_second(), |time_ms| time_ms / 1000);
-    (elapsed.end.as_second().saturating_sub(start)).max(SECONDS_PER_DAY)
 }
 
 /// Completes the `totals` of a period whose `elapsed` part is given.
 pub fn build_line(
     rows: &dyn Rows,
     totals: PeriodItem,
-    lots: &[UsableLot],
+    lots: &[Supply],
     elapsed: &Range<Timestamp>,
 ) -> Result<ReportLine, ViewError> {
-    let seconds = measure_issue_seconds(&totals, elapsed);
-    let days_of_cover =
-        (totals.issued > 0).then(|| compute_days_of_cover(lots, totals.issued, seconds));
-    let usable = (lots.iter()).fold(0, |sum: u64, lot| sum.saturating_add(lot.quantity));
+    let rate = IssueRate::measure((&totals).into(), elapsed);
     let (name, unit) = query::get_item(rows, &totals.item)?
         .map(|item| (item.name, item.unit))
         .unwrap_or_default();
@@ -144,8 +102,8 @@ pub fn build_line(
         totals,
         name,
         unit,
-        usable,
-        days_of_cover,
+        usable: sum_quantities(lots),
+        days_of_cover: Projection::new(lots, rate).get_days_of_cover(),
     })
 }
 

@@ -15,6 +15,7 @@ mod error;
 mod error_codes;
 mod events;
 pub mod fleet;
+pub mod health;
 mod history;
 mod hold_delivery;
 pub mod hub;
@@ -30,6 +31,7 @@ mod members;
 mod metrics;
 mod missing_outcomes;
 mod names;
+mod network;
 mod openapi;
 mod operations;
 mod orders;
@@ -104,6 +106,7 @@ fn list_routes() -> OpenApiRouter<ApiState> {
         .routes(routes!(site_reports::draft_amendment))
         .routes(routes!(site_reports::get_site_report))
         .routes(routes!(site_reports::get_recall))
+        .routes(routes!(network::get_network))
         .routes(routes!(site_reports::list_movements))
         .routes(routes!(sessions::list_accounts, sessions::add_account))
         .routes(routes!(sessions::remove_account))
@@ -145,6 +148,8 @@ fn list_routes() -> OpenApiRouter<ApiState> {
         .routes(routes!(members::list_members, members::post_members))
         .routes(routes!(members::delete_member))
         .routes(routes!(fleet::list_fleet))
+        .routes(routes!(health::get_health))
+        .routes(routes!(health::record_backup))
         .routes(routes!(waivers::post_waiver))
         .routes(routes!(waivers::post_range_waiver))
         .routes(routes!(invitations::post_invitation))

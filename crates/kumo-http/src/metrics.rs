@@ -8,6 +8,7 @@ use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
 
 use super::error::{ApiError, ApiResult};
+use super::health::{DEFAULT_THRESHOLD_SECONDS, collect_health};
 use super::lengths::Lengths;
 use super::request_metrics::RequestMetrics;
 use super::state::ApiState;
@@ -81,8 +82,8 @@ fn register_state_gauges(registry: &mut Registry, status: &Status, lengths: Leng
         ),
         (
             "problems",
-            "Problems that the status lists",
-            status.problems.len() as u64,
+            "Problems that the status lists, and its warning about hubs that do not vote",
+            status.problems.len() as u64 + u64::from(status.has_hub_fault),
         ),
     ] {
         registry.register(name, help, ConstGauge::new(value));
@@ -155,7 +156,11 @@ fn convert_to_prometheus_text(open_metrics: &str) -> String {
 pub async fn get_metrics(State(state): State<ApiState>) -> ApiResult {
     let (status, lengths) = collect_status(&state.node, ViewKind::Latest).await?;
     let mut text = String::new();
-    let registry = build_registry(&status, lengths, &state.request_metrics);
+    let health = collect_health(&state, DEFAULT_THRESHOLD_SECONDS, usize::MAX).await?;
+    let mut registry = build_registry(&status, lengths, &state.request_metrics);
+    if let Some(health) = health {
+        health.register_metrics(&mut registry);
+    }
     prometheus_client::encoding::text::encode(&mut text, &registry).map_err(ApiError::internal)?;
     Ok(lengths.attach((
         [(header::CONTENT_TYPE, MEDIA_TYPE)],

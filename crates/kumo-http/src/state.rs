@@ -10,6 +10,7 @@ use tokio::sync::Semaphore;
 
 use super::accounts::Accounts;
 use super::body::{BodyBudget, ResponseBudget};
+use super::health::OpenWorkCache;
 use super::limits::MAX_CONCURRENT_REQUESTS;
 use super::pinned_views::PinnedViews;
 use super::request_metrics::RequestMetrics;
@@ -28,8 +29,11 @@ pub struct Shared {
     pub request_permits: Arc<Semaphore>,
     /// One permit, since the draft of a file takes over 100 times the file's size in memory.
     file_permits: Arc<Semaphore>,
+    /// One permit, since a forecast has every stock row in memory.
+    forecast_permits: Arc<Semaphore>,
     pub bodies: BodyBudget,
     pub responses: ResponseBudget,
+    pub open_work: OpenWorkCache,
     pub pinned_views: PinnedViews,
     pub request_metrics: RequestMetrics,
 }
@@ -49,6 +53,12 @@ impl ApiState {
         permit.await.expect("the semaphore is never closed")
     }
 
+    /// The same for a forecast.
+    pub async fn acquire_forecast_permit(&self) -> tokio::sync::OwnedSemaphorePermit {
+        let permit = self.forecast_permits.clone().acquire_owned();
+        permit.await.expect("the semaphore is never closed")
+    }
+
     pub fn new(node: Node, token: String) -> Self {
         let directory = node.data_path().with_file_name(".");
         Self(Arc::new(Shared {
@@ -61,8 +71,10 @@ impl ApiState {
             process_nonce: u32::from_le_bytes(kumo_node::generate_random_bytes()).max(1),
             request_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_REQUESTS)),
             file_permits: Arc::new(Semaphore::new(1)),
+            forecast_permits: Arc::new(Semaphore::new(1)),
             bodies: BodyBudget::default(),
             responses: ResponseBudget::default(),
+            open_work: OpenWorkCache::default(),
             pinned_views: PinnedViews::default(),
             request_metrics: RequestMetrics::default(),
         }))

@@ -107,9 +107,12 @@ pub struct Status {
     /// What the ledger asks a person to do, though the node works.
     #[serde(default)]
     pub notices: Vec<String>,
-    /// Risks in the configuration of a healthy database.
+    /// Risks to a database that works, such as its configuration, or on a hub the other hubs that do not vote.
     #[serde(default)]
     pub warnings: Vec<String>,
+    /// Whether `warnings` names hubs that have not voted for 10 s. `/v1/health` has the details.
+    #[serde(default)]
+    pub has_hub_fault: bool,
     /// The number of checkpoints that the node holds.
     pub checkpoint_count: u64,
     /// The checkpoints that reads show. Null while the node has no view.
@@ -210,6 +213,8 @@ pub async fn collect_status(node: &Node, kind: ViewKind) -> ApiResult<(Status, L
     let reported_holds = (reader.as_ref())
         .and_then(|reader| kumo_ledger::list_reported_holds(&reader.urgent_rows(), reader).ok())
         .unwrap_or_default();
+    let hub_fault = (replica.hub_health.as_ref())
+        .and_then(|health| super::health::describe_hub_faults(health, replica.name.as_deref()));
     let time_ms = node.read_wall_clock_ms();
     let status = Status {
         time_ms,
@@ -225,7 +230,10 @@ pub async fn collect_status(node: &Node, kind: ViewKind) -> ApiResult<(Status, L
             .chain(describe_wrong_clock(node))
             .chain(super::uplink::describe_ignored_budget(&replica.uplink))
             .collect(),
-        warnings: Vec::from_iter(chain.and_then(|chain| describe_single_admin(node, chain))),
+        has_hub_fault: hub_fault.is_some(),
+        warnings: (hub_fault.into_iter())
+            .chain(chain.and_then(|chain| describe_single_admin(node, chain)))
+            .collect(),
         applied_checkpoint_count: chain.map(|chain| chain.checkpoint_count()),
         lag_entry_count: reader.as_ref().map_or(replica.known_length, |reader| {
             replica.known_length.max(reader.get_reported_length()) - reader.confirmed_length()

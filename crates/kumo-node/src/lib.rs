@@ -88,9 +88,10 @@ pub use identity::{Identity, Secrets, create_genesis, generate_keypair, generate
 pub use inspection::LinkCounters;
 pub use invitation::{Invitation, InvitationError, MAX_INVITATION_LIFETIME};
 pub use kumo_replica::{
-    BlockedWriter, ChainFault, ChangeOptions, ConfirmerState, FleetMember, Idempotency,
-    MemberProfile, MergeProgress, PeerStatus, RequestError, SiteMerge, SiteReport,
-    SnapshotProgress, Status, Transfer, TransferUnit, UplinkStatus, Waiver, get_day,
+    BlockedWriter, ChainFault, ChangeOptions, ConfirmerState, FleetMember, HubCondition, HubHealth,
+    HubStatus, Idempotency, KeyPrefix, MemberLag, MemberProfile, MergeProgress, PeerStatus,
+    RequestError, SiteMerge, SiteReport, SnapshotProgress, Status, Transfer, TransferUnit,
+    UplinkStatus, Waiver, compute_key_prefix, format_names, get_day,
 };
 pub use kumo_transport::{MAX_SITE_BYTES, is_hub_site};
 pub use node::{Node, NodeOptions, SavedEntries, WriteOptions};

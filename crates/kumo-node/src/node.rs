@@ -370,6 +370,11 @@ impl Node {
         *self.inner.restriction_problem.lock() = problem;
     }
 
+    /// Records that a complete backup of this hub has just been stored. The other hubs learn its time.
+    pub async fn record_backup(&self) -> Result<(), NodeError> {
+        self.send_request(Request::RecordBackup).await.map(drop)
+    }
+
     /// Lists every member by name. A hub knows of the whole fleet, and a device of its peers and the nodes behind it.
     pub async fn list_fleet(&self) -> Result<Vec<crate::FleetMember>, NodeError> {
         match self.send_request(Request::ListFleet).await? {

@@ -200,6 +200,8 @@ pub enum Request {
     WaiveLogs(crate::Waiver),
     /// Answered with [`Reply::Status`].
     GetStatus,
+    /// Records the present as the time of the last backup. Answered with [`Reply::Done`] once durable.
+    RecordBackup,
     /// Answered with [`Reply::Fleet`].
     ListFleet,
     /// Answered with [`Reply::Fleet`], which has the removed writers whose entries this node may lack.

@@ -35,6 +35,7 @@ pub use context::{
     jobs::{Job, JobResult},
     records::copy_idempotency_records,
 };
+pub use fleet::hub_health::{HubCondition, HubHealth, HubStatus};
 pub use fleet::{
     FleetMember, MemberProfile, MemberSitesRequest, MergeProgress, OldMembersRequest, SiteMerge,
     Transfer, TransferUnit, format_names,
@@ -44,6 +45,7 @@ pub use interface::{
     RequestError, RequestId, TentativeDecision,
 };
 pub use kumo_clock::Time;
+pub use kumo_sync::fleet::hub_report::MemberLag;
 pub use kumo_sync::{
     budget::{Demand, SiteReport, get_day},
     replication::LogRange,

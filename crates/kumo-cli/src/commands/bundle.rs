@@ -71,6 +71,9 @@ pub async fn run_bundle_command(
             };
             let (file, byte_count) =
                 export.with_context(|| format!("cannot export a bundle to {}", file.display()))?;
+            if !view && from_checkpoint.unwrap_or(0) == 0 {
+                super::health::record_backup(client).await;
+            }
             (
                 json!({"file": file.to_string_lossy(), "byte_count": byte_count}),
                 format!("Wrote {} to {}.", HumanBytes(byte_count), file.display()),

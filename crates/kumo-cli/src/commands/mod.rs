@@ -10,12 +10,14 @@ mod confirmer;
 mod conflicts;
 mod drafts;
 mod export;
+mod health;
 pub mod import;
 mod init;
 mod invite;
 mod list;
 mod log;
 mod member;
+mod network;
 mod period;
 mod recover;
 mod reports;
@@ -51,6 +53,8 @@ pub enum Command {
     App(app::AppArguments),
     /// Show the node's state, and why confirmation is waiting.
     Status(Connected<status::StatusArguments>),
+    /// Show the health of all hubs and sites, and fail if a hub has a fault. Run it on a hub.
+    Health(Connected<health::HealthArguments>),
     /// Bring the view up to date now, whatever the site's uplink budget.
     Sync(Connected<sync::SyncArguments>),
     /// List each member's site, version, last contact and known unconfirmed entries. Run it on a hub.
@@ -103,6 +107,8 @@ pub enum Command {
     Recall(Connected<reports::RecallArguments>),
     /// Show a site's totals for a period with days of cover, and the writers whose work may be missing.
     SiteReport(Connected<reports::SiteReportArguments>),
+    /// Show what runs out and what expires unused at all sites, and the overdue shipments. Run it on a hub.
+    Network(Connected<network::NetworkArguments>),
     /// Add, remove and list this node's read-only tokens and clerks.
     Account(Group<account::AccountCommand>),
     /// List open reservations.
@@ -220,6 +226,7 @@ impl Command {
                 &Client::from_arguments(&connection)?,
                 is_json,
             )),
+            Self::Health(command) => command.call(is_json, health::print_health),
             Self::Sync(command) => command.call(is_json, sync::run_sync),
             Self::Write(command) => command.call(is_json, write::write_operations),
             Self::Receipt(command) => command.call(is_json, write::print_receipt),
@@ -245,6 +252,7 @@ impl Command {
             Self::Stocktake(group) => group.call(is_json, stocktake::run_stocktake_command),
             Self::Recall(command) => command.call(is_json, reports::print_recall),
             Self::SiteReport(command) => command.call(is_json, reports::print_site_report),
+            Self::Network(command) => command.call(is_json, network::print_network),
             Self::Account(group) => group.call(is_json, account::run_account_command),
             Self::Reservations(command) => command.print(&list::RESERVATIONS, is_json),
             Self::Conflicts(command) => command.call(is_json, conflicts::run_conflicts_command),

@@ -54,7 +54,7 @@ pub struct RecallArguments {
     release: bool,
 }
 
-fn get_rows<'a>(report: &'a Value, field: &str) -> &'a [Value] {
+pub(super) fn get_rows<'a>(report: &'a Value, field: &str) -> &'a [Value] {
     report[field].as_array().map_or(&[], Vec::as_slice)
 }
 

@@ -210,6 +210,15 @@ pub(super) fn needs_all_counts(reader: &ViewReader) -> bool {
     reader.confirmed_length() < reader.length()
 }
 
+/// Returns the balance of the stock row `value`.
+#[inline]
+pub(super) fn decode_balance(value: &[u8], has_earlier_rules: bool) -> Result<i64, ViewError> {
+    Ok(match has_earlier_rules {
+        true => kumo_ledger_frozen::formats::Balance::decode(value)?.quantity as i64,
+        false => StockRow::decode(value)?.balance,
+    })
+}
+
 /// Returns the balance of each stock row in `keys`.
 pub(super) fn read_balances(
     rows: &ViewReader,
@@ -220,11 +229,10 @@ pub(super) fn read_balances(
         if *key >= *keys.end {
             return Ok(ControlFlow::Break(()));
         }
-        let balance = match has_earlier_rules(rows) {
-            true => kumo_ledger_frozen::formats::Balance::decode(value)?.quantity as i64,
-            false => StockRow::decode(value)?.balance,
-        };
-        balances.insert(key.to_vec(), balance);
+        balances.insert(
+            key.to_vec(),
+            decode_balance(value, has_earlier_rules(rows))?,
+        );
         Ok(ControlFlow::Continue(()))
     })?;
     Ok(balances)

@@ -13,8 +13,10 @@ mod delivery_totals;
 mod earlier_writes;
 mod entry_json;
 mod forgotten_decisions;
+mod inventory;
 mod lost_decisions;
 mod lot;
+mod lot_table;
 mod missed_receipts;
 mod movements;
 mod own_sites;
@@ -42,11 +44,15 @@ pub use self::delivery_totals::{
     Delivery, DeliveryEntry, DeliveryEntryKind, DeliveryLine, DeliveryState,
 };
 pub use self::entry_json::{EntryWriter, get_writer_name};
+pub use self::inventory::{
+    Inventory, ItemInventory, JobRunner, SiteInventory, StockedLot, read_inventory,
+};
 pub use self::lot::{LotOutflows, LotSearch};
+pub use self::lot_table::{LotExpiry, LotState, LotTable};
 pub use self::missed_receipts::MissedReceipts;
 pub use self::movements::{MovementItem, list_movements};
 pub use self::pruned_targets::{PrunedTarget, PrunedTargets, TargetSearch};
-pub use self::report::{PeriodItem, PeriodSearch};
+pub use self::report::{IssueTotals, PeriodItem, PeriodSearch};
 pub(crate) use self::scan::visit_history;
 pub use self::service::LedgerHistory;
 pub(crate) use self::service::{encode_extract_query, select_postings};

@@ -48,6 +48,25 @@ pub struct PeriodItem {
     pub first_change_ms: Option<i64>,
 }
 
+/// The fields of a [`PeriodItem`] that give its rate of issues.
+#[derive(Clone, Copy, Debug, Default)]
+#[allow(missing_docs)]
+pub struct IssueTotals {
+    pub opening: i64,
+    pub issued: i64,
+    pub first_change_ms: Option<i64>,
+}
+
+impl From<&PeriodItem> for IssueTotals {
+    fn from(item: &PeriodItem) -> Self {
+        Self {
+            opening: item.opening,
+            issued: item.issued,
+            first_change_ms: item.first_change_ms,
+        }
+    }
+}
+
 /// Lists by site and item what changed between two times.
 ///
 /// A movement has the time of its line on the stock card. A reversal cancels its movement at that movement's time.
@@ -75,7 +94,7 @@ pub(super) struct PartialReport {
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
-struct ItemTotals {
+pub(super) struct ItemTotals {
     opening: i64,
     period: Totals,
     /// Includes the changes after the period.
@@ -233,20 +252,7 @@ impl PartialReport {
     fn add_postings(&mut self, index: &PostingIndex<'_>) -> Result<(), ViewError> {
         let times_ms = self.search.times_ms.clone();
         index.visit_totals(&times_ms, |item_key, parts| {
-            self.update_item(item_key, |totals| {
-                for (time_ms, part) in parts {
-                    totals.balance = totals.balance.saturating_add(part.net_change());
-                    if *time_ms < times_ms.start {
-                        totals.opening = totals.opening.saturating_add(part.net_change());
-                    } else if *time_ms < times_ms.end {
-                        if totals.first_change_ms.is_some() || totals.period == Totals::default() {
-                            let first_ms = totals.first_change_ms.get_or_insert(*time_ms);
-                            *first_ms = *time_ms.min(first_ms);
-                        }
-                        totals.period.add_totals(part);
-                    }
-                }
-            })
+            self.update_item(item_key, |totals| totals.add_parts(&times_ms, parts))
         })
     }
 
@@ -275,6 +281,31 @@ impl PartialReport {
 }
 
 impl ItemTotals {
+    /// Adds `parts`, each with its time, to the totals of the period `times_ms`.
+    #[inline]
+    pub fn add_parts(&mut self, times_ms: &Range<i64>, parts: &[(i64, Totals)]) {
+        for (time_ms, part) in parts {
+            self.balance = self.balance.saturating_add(part.net_change());
+            if *time_ms < times_ms.start {
+                self.opening = self.opening.saturating_add(part.net_change());
+            } else if *time_ms < times_ms.end {
+                if self.first_change_ms.is_some() || self.period == Totals::default() {
+                    let first_ms = self.first_change_ms.get_or_insert(*time_ms);
+                    *first_ms = *time_ms.min(first_ms);
+                }
+                self.period.add_totals(part);
+            }
+        }
+    }
+
+    pub fn get_issue_totals(&self) -> IssueTotals {
+        IssueTotals {
+            opening: self.opening,
+            issued: self.period.issued,
+            first_change_ms: self.first_change_ms,
+        }
+    }
+
     fn build_item(&self, item_key: &[u8]) -> Result<PeriodItem, ViewError> {
         let (
             [site, item, _],

@@ -25,10 +25,83 @@ const MAX_CACHED_BYTES: usize = 8 << 20;
 #[derive(Clone, Copy)]
 pub(crate) struct RunSet<'a> {
     runs: &'a [Run],
+    summarized_length: u64,
     end: u64,
 }
 
 impl<'a> RunSet<'a> {
+    /// Calls `visit` with an item key in `keys` and totals of that item, each with a time. No totals span an end of `times_ms`.
+    /// If `visit` returns false, it needs no greater key.
+    pub fn visit_totals(
+        &self,
+        keys: &Range<Vec<u8>>,
+        times_ms: &Range<i64>,
+        mut visit: impl FnMut(&[u8], &[(i64, Totals)]) -> bool,
+    ) -> Result<(), ViewError> {
+        let classify_time = |time_ms: &i64| (*time_ms < times_ms.start, *time_ms < times_ms.end);
+        let mut parts = Vec::new();
+        for run in self
+            .runs
+            .iter()
+            .filter(|run| run.positions().start < self.end)
+        {
+            let has_summaries =
+                run.entry_count() >= self.summarized_length && run.positions().end <= self.end;
+            let section = if has_summaries {
+                Section::Summaries
+            } else {
+                Section::Postings
+            };
+            let mut postings = run.create_cursor();
+            visit_merged_records(
+                [run].into_iter(),
+                &section.encode_range(keys),
+                &mut |key, value| {
+                    if !has_summaries {
+                        return Ok(visit(&key[1..], self.split_chunk(value, &mut parts)?));
+                    }
+                    let summary = ItemSummary::decode(value)?;
+                    if classify_time(summary.times_ms.start())
+                        == classify_time(summary.times_ms.end())
+                    {
+                        return Ok(visit(
+                            &key[1..],
+                            &[
+                                (*summary.times_ms.start(), summary.totals),
+                                (*summary.times_ms.end(), Totals::default()),
+                            ],
+                        ));
+                    }
+                    let (posting_key, mut is_needed) =
+                        (Section::Postings.encode_key(&key[1..]), true);
+                    postings.seek_key(&posting_key)?;
+                    while is_needed && postings.key() == Some(&posting_key) {
+                        is_needed =
+                            visit(&key[1..], self.split_chunk(postings.value(), &mut parts)?);
+                        postings.read_next_record()?;
+                    }
+                    Ok(is_needed)
+                },
+            )?;
+        }
+        Ok(())
+    }
+
+    fn split_chunk<'b>(
+        &self,
+        chunk: &[u8],
+        parts: &'b mut Vec<(i64, Totals)>,
+    ) -> Result<&'b [(i64, Totals)], ViewError> {
+        parts.clear();
+        for posting in iter_chunk(chunk) {
+            let (header, body) = posting?;
+            if header.position < self.end {
+                parts.extend(Totals::split_posting(&header, &Posting::decode(body)?));
+            }
+        }
+        Ok(parts)
+    }
+
     pub fn create_item_reader(self) -> ItemReader<'a> {
         ItemReader {
             cursors: self.runs.iter().map(Run::create_cursor).collect(),
@@ -53,6 +126,7 @@ impl PostingIndex<'_> {
     pub(crate) fn get_runs(&self) -> RunSet<'_> {
         RunSet {
             runs: &self.runs,
+            summarized_length: self.lengths.summarized,
             end: self.end,
         }
     }
@@ -117,67 +191,9 @@ impl PostingIndex<'_> {
     pub fn visit_totals(
         &self,
         times_ms: &Range<i64>,
-        mut visit: impl FnMut(&[u8], &[(i64, Totals)]) -> bool,
+        visit: impl FnMut(&[u8], &[(i64, Totals)]) -> bool,
     ) -> Result<(), ViewError> {
-        let classify_time = |time_ms: &i64| (*time_ms < times_ms.start, *time_ms < times_ms.end);
-        let mut parts = Vec::new();
-        for run in self
-            .runs
-            .iter()
-            .filter(|run| run.positions().start < self.end)
-        {
-            let has_summaries =
-                run.entry_count() >= self.lengths.summarized && run.positions().end <= self.end;
-            let section = if has_summaries {
-                Section::Summaries
-            } else {
-                Section::Postings
-            };
-            let mut postings = run.create_cursor();
-            visit_merged_records(
-                [run].into_iter(),
-                &section.encode_range(&self.keys),
-                &mut |key, value| {
-                    if !has_summaries {
-                        return Ok(visit(&key[1..], self.split_chunk(value, &mut parts)?));
-                    }
-                    let summary = ItemSummary::decode(value)?;
-                    if classify_time(summary.times_ms.start())
-                        == classify_time(summary.times_ms.end())
-                    {
-                        return Ok(visit(
-                            &key[1..],
-                            &[(*summary.times_ms.start(), summary.totals)],
-                        ));
-                    }
-                    let (posting_key, mut is_needed) =
-                        (Section::Postings.encode_key(&key[1..]), true);
-                    postings.seek_key(&posting_key)?;
-                    while is_needed && postings.key() == Some(&posting_key) {
-                        is_needed =
-                            visit(&key[1..], self.split_chunk(postings.value(), &mut parts)?);
-                        postings.read_next_record()?;
-                    }
-                    Ok(is_needed)
-                },
-            )?;
-        }
-        Ok(())
-    }
-
-    fn split_chunk<'b>(
-        &self,
-        chunk: &[u8],
-        parts: &'b mut Vec<(i64, Totals)>,
-    ) -> Result<&'b [(i64, Totals)], ViewError> {
-        parts.clear();
-        for posting in iter_chunk(chunk) {
-            let (header, body) = posting?;
-            if header.position < self.end {
-                parts.extend(Totals::split_posting(&header, &Posting::decode(body)?));
-            }
-        }
-        Ok(parts)
+        self.get_runs().visit_totals(&self.keys, times_ms, visit)
     }
 
     /// Returns what a replay of later entries needs besides the view's rows. Without `has_all_counts`, it has only the

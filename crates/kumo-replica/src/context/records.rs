@@ -30,6 +30,8 @@ pub(crate) enum RecordKind {
     ForkEvidence = b'f',
     /// The wall-clock time at which the node last had a route to a confirmer.
     HubContact = b'h',
+    /// On a confirmer, the wall-clock time of the newest backup that any confirmer has recorded.
+    LastBackup = b'%',
     /// The bytes and the budget of the site's uplink.
     SiteAccount = b'$',
     // The prefixes `t` and `u` belong to `kumo_sync::fleet::table`.

@@ -4,6 +4,7 @@
 //! unsigned, so they may route a signed message or refuse a waiver, but permit nothing.
 
 mod absences;
+pub(crate) mod hub_health;
 pub(crate) mod links;
 mod listing;
 mod merges;

@@ -190,6 +190,10 @@ impl Replica {
             Topic::ADMISSION if is_member => {
                 (self.replicator).handle_admission_message(context, link, body.decode()?)
             }
+            Topic::HUB_REPORT if is_member && context.storage.is_confirmer(&key) => {
+                let sources = (&mut context.storage, &context.env);
+                self.hub_health.handle_report(sources, link, body.decode()?)
+            }
             Topic::STEPS if is_participant => {
                 (self.snapshots).handle_step_message(context, link, body.decode()?)
             }

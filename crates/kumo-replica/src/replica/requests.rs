@@ -263,6 +263,11 @@ impl Replica {
                 self.fleet
                     .list_removed_writers(start_ms, &context.storage, &context.env),
             ),
+            Request::RecordBackup => {
+                let time_ms = context.env.time().wall_clock_ms;
+                crate::fleet::hub_health::store_backup_time(&mut context.storage, time_ms)?;
+                return Ok(Some(Reply::Done));
+            }
             Request::ListFleet => {
                 let mut members = self.fleet.list_fleet(context, self.links.outdated_keys());
                 self.budgets.add_reports(context, &mut members);

@@ -12,7 +12,12 @@ use crate::{
     context::{
         Context, confirmers::has_confirmer_link, records::RecordKind, storage::ChainStorage,
     },
-    fleet::{FleetMonitor, links::LinkMonitor, stall_report::StallMonitor},
+    fleet::{
+        FleetMonitor,
+        hub_health::{HubHealthMonitor, OwnHealth},
+        links::LinkMonitor,
+        stall_report::StallMonitor,
+    },
     local_log::{
         hub_reads::{ReadGate, describe_shortened_chain},
         pending_loss::LossRecovery,
@@ -101,10 +106,23 @@ pub struct Status {
     pub last_hub_contact_ms: Option<i64>,
     /// The bytes and the budget of the site's uplink.
     pub uplink: crate::UplinkStatus,
+    /// On a confirmer, the health of all confirmers.
+    pub hub_health: Option<crate::HubHealth>,
     /// The linked peers.
     pub peers: Vec<PeerStatus>,
     /// Named counts of events since the process started.
     pub counters: Vec<(&'static str, u64)>,
+}
+
+impl Status {
+    pub(crate) fn get_own_health(&self, storage: &ChainStorage) -> OwnHealth {
+        OwnHealth {
+            can_vote: self.confirmer_state == Some(ConfirmerState::Current)
+                && self.download_failure.is_none()
+                && storage.stop_cause().is_none(),
+            problem_count: self.problems.len(),
+        }
+    }
 }
 
 /// Whether a confirmer is sure that it has forgotten no vote.
@@ -145,6 +163,7 @@ pub(crate) struct StatusSources<'a> {
     pub fleet: &'a FleetMonitor,
     pub forks: &'a Forks,
     pub history_repair: &'a HistoryRepair,
+    pub hub_health: &'a HubHealthMonitor,
     pub lag: &'a CheckpointLag,
     pub links: &'a LinkMonitor,
     pub loss_recovery: &'a LossRecovery,
@@ -279,6 +298,11 @@ impl StatusSources<'_> {
         status.merges = self.fleet.list_merges(storage, &self.context.env);
         if self.links.is_in_hub_contact(storage, &self.context.peers) {
             status.last_hub_contact_ms = Some(self.context.env.time().wall_clock_ms);
+        }
+        if storage.is_confirmer(&self.context.env.key()) {
+            let sources = (storage, &self.context.peers, &self.context.env);
+            let own_health = status.get_own_health(storage);
+            status.hub_health = Some(self.hub_health.build_health(own_health, sources));
         }
         for peer in &mut status.peers {
             peer.name = storage.find_name(&peer.key);

@@ -44,6 +44,7 @@ pub(crate) enum Step {
     ReportLag,
     SampleProgress,
     ReportFleet,
+    ReportHubHealth,
     ReportRecovery,
     ExpireIdempotencyRecords,
     ReleaseWaiters,
@@ -105,6 +106,7 @@ pub(crate) const STEP_ORDER: &[Step] = &[
     Step::ReportLag,
     Step::SampleProgress,
     Step::ReportFleet,
+    Step::ReportHubHealth,
     Step::ReportRecovery,
     // 6. Start one sync for the changes of all earlier steps.
     Step::ExpireIdempotencyRecords,

@@ -51,6 +51,7 @@ impl Replica {
             | Step::WriteAnchor
             | Step::ReportForks
             | Step::ScanMissingLogs
+            | Step::ReportHubHealth
             | Step::ReportRecovery
             | Step::ChangeMembership
             | Step::ExchangeImportNotices
@@ -305,6 +306,22 @@ impl Replica {
             Step::ReportFleet => {
                 self.fleet
                     .advance(context, self.replicator.exchange(), &self.snapshots)
+            }
+            Step::ReportHubHealth => {
+                if (self.hub_health).is_update_due(
+                    &context.storage,
+                    &context.peers,
+                    &mut context.env,
+                ) {
+                    let own_health = self.get_status().get_own_health(&self.context.storage);
+                    let context = &mut self.context;
+                    let sources = (&context.storage, &mut context.peers, &mut context.env);
+                    (self.hub_health).update_report(
+                        own_health,
+                        sources,
+                        self.replicator.subscriptions(),
+                    );
+                }
             }
             Step::ReportRecovery => {
                 let is_candidate = self.snapshots.catalog().is_candidate(&context.env);

@@ -1,5 +1,6 @@
 //! The reports from which hubs learn who is in contact, and how far each merge is.
 
+pub mod hub_report;
 pub mod message;
 pub mod progress;
 pub mod report_sender;

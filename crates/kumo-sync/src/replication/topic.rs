@@ -30,6 +30,8 @@ impl Topic {
     pub const MEMBERSHIP_PROOF: Self = Self(7);
     /// Members in contact and the progress of merges, for operators.
     pub const FLEET: Self = Self(8);
+    /// A confirmer's health and its lagging camps, for operators.
+    pub const HUB_REPORT: Self = Self(29);
     /// Whether a non-member's import of a bundle is unfinished.
     pub const IMPORT_NOTICE: Self = Self(9);
     /// Pauses of uploads, and the size of each confirmer's backlog.
