@@ -27,6 +27,8 @@ macro_rules! embed_messages {
         embed_messages!($language:
             "common",
             "fleet",
+            "health",
+            "network",
             "shell",
         )
     };
@@ -51,6 +53,7 @@ macro_rules! embed_messages {
 const FILES: &[(&str, &str, &str)] = &[
     embed_file!("/", "index.html", "text/html"),
     embed_file!("style.css", "text/css"),
+    embed_file!("headquarters.css", "text/css"),
     (
         "/console/waybill.css",
         "text/css; charset=utf-8",
@@ -76,6 +79,7 @@ const FILES: &[(&str, &str, &str)] = &[
     embed_file!("files.js", "text/javascript"),
     embed_file!("fleet.js", "text/javascript"),
     embed_file!("header.js", "text/javascript"),
+    embed_file!("health.js", "text/javascript"),
     embed_file!("history.js", "text/javascript"),
     embed_file!("i18n.js", "text/javascript"),
     embed_file!("invitations.js", "text/javascript"),
@@ -84,6 +88,7 @@ const FILES: &[(&str, &str, &str)] = &[
     embed_file!("matches.js", "text/javascript"),
     embed_file!("mistakes.js", "text/javascript"),
     embed_file!("names.js", "text/javascript"),
+    embed_file!("network.js", "text/javascript"),
     embed_file!("pages.js", "text/javascript"),
     embed_file!("people.js", "text/javascript"),
     embed_file!("receipts.js", "text/javascript"),
@@ -96,6 +101,7 @@ const FILES: &[(&str, &str, &str)] = &[
     embed_file!("signin.js", "text/javascript"),
     embed_file!("stocktake.js", "text/javascript"),
     embed_file!("text.js", "text/javascript"),
+    embed_file!("tiles.js", "text/javascript"),
     embed_file!("views.js", "text/javascript"),
     embed_file!("waybills.js", "text/javascript"),
     embed_file!("writes.js", "text/javascript"),

@@ -22,7 +22,7 @@ use crate::imports::convert_document_error;
 use crate::lengths::Lengths;
 use crate::read::WithLengths;
 use crate::request::{Parameters, ReadQuery};
-use crate::search::{SearchWords, Searchable};
+use crate::search::SearchWords;
 use crate::site_reports::DEFAULT_REPORT_DURATION;
 use crate::state::ApiState;
 
@@ -157,12 +157,6 @@ impl ItemFilter {
             matches.insert(item.to_owned(), is_match);
             is_match
         })
-    }
-}
-
-impl Searchable for &str {
-    fn visit_texts(&self, visit: &mut dyn FnMut(&str)) {
-        visit(self);
     }
 }
 

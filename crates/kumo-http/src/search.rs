@@ -32,6 +32,12 @@ macro_rules! implement_searchable {
 implement_searchable!(LossItem, item, lot);
 implement_searchable!(ReservationItem, item, lot, holder);
 
+impl Searchable for &str {
+    fn visit_texts(&self, visit: &mut dyn FnMut(&str)) {
+        visit(self);
+    }
+}
+
 impl Searchable for StockItem {
     fn visit_texts(&self, visit: &mut dyn FnMut(&str)) {
         let texts = [&self.item, &self.lot]
@@ -210,12 +216,6 @@ pub fn search_list<T: Searchable>(
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    impl Searchable for &str {
-        fn visit_texts(&self, visit: &mut dyn FnMut(&str)) {
-            visit(self);
-        }
-    }
 
     #[test]
     fn a_search_with_a_match_ends_at_the_byte_limit_of_its_list() {

@@ -1,6 +1,6 @@
 //! The forecast of the whole network: what runs out where and when, and what expires unused.
 //!
-//! `docs/network.md` states its assumptions.
+//! `docs/forecast.md` states its assumptions.
 
 mod lines;
 pub(crate) mod projection;

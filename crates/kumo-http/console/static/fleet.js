@@ -2,6 +2,7 @@
 
 import { getAllItems } from "./api.js";
 import { addDetail, createElement, createName, createTable, createWarning } from "./dom.js";
+import { renderHealth } from "./health.js";
 /** @import {FleetMember, Merge, SiteMerge, Status, Transfer} from "./api.js" */
 import { formatDate, formatList, formatMessage, formatNumber } from "./i18n.js";
 import { describeAge, describeTime, isolateName } from "./text.js";
@@ -92,8 +93,12 @@ function getSortRank({ connected, last_contact_ms: time, merge, roles }) {
 
 /** Its cursor is an index into the sorted rows. @type {import("./pages.js").PageRenderer} */
 export async function renderFleet({ site, search, after, limit }, status) {
-  /** @type {FleetMember[]} */
-  const members = await getAllItems("/v1/fleet", { site, search });
+  const showsHealth = status.roles.includes("confirmer") && !site && !search && !after;
+  /** @type {[FleetMember[], HTMLElement | null]} */
+  const [members, health] = await Promise.all([
+    getAllItems("/v1/fleet", { site, search }),
+    showsHealth ? renderHealth() : null,
+  ]);
   members.sort((first, second) => getSortRank(first) - getSortRank(second));
   const end = Number(after) + limit;
   const rows = members.slice(Number(after), end).map((member) => ({
@@ -123,7 +128,11 @@ export async function renderFleet({ site, search, after, limit }, status) {
     "",
   ];
   return {
-    elements: [createElement("p", {}, summary), createTable(headings, rows, formatMessage("fleet:noMemberMatches"))],
+    elements: [
+      ...(health ? [health] : []),
+      createElement("p", {}, summary),
+      createTable(headings, rows, formatMessage("fleet:noMemberMatches")),
+    ],
     next: end < members.length ? String(end) : null,
   };
 }

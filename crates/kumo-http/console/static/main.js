@@ -13,6 +13,7 @@ import { renderHistory } from "./history.js";
 import { applyLanguage, formatMessage, formatNumber } from "./i18n.js";
 import { renderLots } from "./lots.js";
 import { isKnownName, listOwnSites, refreshNames, suggestNames, trimName } from "./names.js";
+import { renderNetwork } from "./network.js";
 import { renderHandoffs, renderLosses, renderRecounts, renderReservations, renderStock, renderTasks } from "./pages.js";
 import { renderPeople } from "./people.js";
 import { renderRecentWrites } from "./receipts.js";
@@ -29,6 +30,7 @@ const POLL_INTERVAL_MS = 1000;
 /** The last status is withdrawn when the next response takes longer than this. */
 const STALE_STATUS_TIMEOUT_MS = 2000;
 const FLEET_REFRESH_INTERVAL_MS = 2500;
+const NETWORK_REFRESH_INTERVAL_MS = 15_000;
 /** A report searches history, so it does not follow every entry. */
 const REPORT_REFRESH_INTERVAL_MS = 10_000;
 const PAGE_ROW_COUNT = 50;
@@ -85,6 +87,14 @@ const PAGES = [
     searchLabel: formatMessage("common:item"),
     showsAllSites: true,
   },
+  {
+    name: "network",
+    label: formatMessage("network:tab"),
+    render: renderNetwork,
+    searchLabel: formatMessage("common:item"),
+    showsAllSites: true,
+    refreshIntervalMs: NETWORK_REFRESH_INTERVAL_MS,
+  },
   { name: "reports", label: formatMessage("shell:reports"), render: renderReport, searchLabel: null },
   {
     name: "catalogue",
@@ -104,6 +114,7 @@ const PAGES = [
     name: "fleet",
     label: formatMessage("shell:fleet"),
     render: renderFleet,
+    refreshIntervalMs: FLEET_REFRESH_INTERVAL_MS,
     searchLabel: formatMessage("shell:nameOrRole"),
     showsAllSites: true,
   },
@@ -236,10 +247,10 @@ const refreshPage = serializeCalls(async () => {
     formatEarliestUtcDate(),
     formatUtcDate(),
   ]);
-  // The fleet changes independently of the view.
+  // Contacts change independently of the view.
   const isCurrent =
-    page.name === "fleet"
-      ? performance.now() < rendered.time + FLEET_REFRESH_INTERVAL_MS
+    page.refreshIntervalMs !== undefined
+      ? performance.now() < rendered.time + page.refreshIntervalMs
       : viewVersion === rendered.viewVersion ||
         (page.name === "reports" && performance.now() < rendered.time + REPORT_REFRESH_INTERVAL_MS);
   if (selection === rendered.selection && isCurrent) return;
@@ -259,6 +270,8 @@ const refreshPage = serializeCalls(async () => {
         item: page.searchLabel !== null,
         first_day: hasPeriod,
         last_day: hasPeriod,
+        days: page.name === "network",
+        lead_days: page.name === "network",
       };
       for (const [name, isVisible] of Object.entries(visibility))
         getFilterInput(name).parentElement?.toggleAttribute("hidden", !isVisible);

@@ -98,7 +98,7 @@ impl HubHealthMonitor {
         env: &mut Environment,
     ) -> bool {
         storage.is_confirmer(&env.key())
-            && peers.iter().next().is_some()
+            && (storage.chain().confirmers().keys.len() > 1 || peers.iter().next().is_some())
             && (self.updated_at).is_none_or(|time| env.is_due(time + UPDATE_INTERVAL))
     }
 
@@ -225,7 +225,7 @@ impl HubHealthMonitor {
         let mut health = HubHealth {
             hubs: Vec::new(),
             majority: confirmers.majority(),
-            // No update runs without a link.
+            // An only confirmer without links makes no update.
             lags: Vec::from_iter(
                 peers
                     .iter()
