@@ -39,6 +39,7 @@ pub(crate) struct Election {
     /// The chain that the previous ballot could not fetch. Promises at or above it are dropped.
     unavailable_chain: Option<Position>,
     phase: Phase,
+    started_at: Duration,
     progressed_at: Duration,
     send_at: Duration,
 }
@@ -113,6 +114,7 @@ impl Confirmer {
             reported_chains: BTreeMap::new(),
             unavailable_chain: None,
             phase: Phase::Elect,
+            started_at: self.now,
             progressed_at: self.now,
             send_at: self.now,
         });
@@ -275,11 +277,15 @@ impl Confirmer {
         }
     }
 
+    /// Once a quorum has promised, only the candidate's own promise can be missing, and another may have a faster disk.
     pub(crate) fn handle_pending_promise(&mut self, sender: Sender, ballot: Ballot) {
+        let rule = self.get_quorum_rule();
         if let Role::Electing(election) = &mut self.role
             && election.ballot == ballot
             && election.phase == Phase::Elect
             && !election.reported_chains.contains_key(&sender.index)
+            && (rule.check_quorum(election.promises.values().map(|promise| promise.disk_state)))
+                .is_err()
         {
             election.progressed_at = self.now;
         }
@@ -332,7 +338,12 @@ impl Confirmer {
             };
             return self.start_leading(election.ballot, adoption, checkpoints, host.chain());
         }
-        let timeout = self.timing.get_reply_timeout() * PHASE_TIMEOUT_COUNT;
+        // With equal disks, the candidate's promise can take twice as long as the others': it may wait for a running sync.
+        let pending_duration = match election.phase {
+            Phase::Elect => election.progressed_at - election.started_at,
+            _ => Duration::ZERO,
+        };
+        let timeout = self.timing.get_reply_timeout() * PHASE_TIMEOUT_COUNT + pending_duration;
         if self.has_timed_out(election.progressed_at + timeout) {
             return self.handle_phase_timeout(&election);
         }

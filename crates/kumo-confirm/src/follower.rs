@@ -15,14 +15,16 @@ use crate::{
 const MAX_BUFFERED_CHECKPOINTS: usize = 64;
 /// A confirmer whose chain a certificate did not extend is probably downloading, and needs its link for that.
 const CERTIFICATE_RETRY_INTERVAL: Duration = Duration::from_secs(5);
+/// For how long a node tells a candidate that its promise waits for the disk.
+const MAX_PENDING_PROMISE_DURATION: Duration = Duration::from_secs(30);
 
 /// The volatile state of a node's dealings with the owner of its promise.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(crate) struct Follower {
     /// When a candidate or leader was last heard and not refused.
     pub(crate) contact_at: Option<Duration>,
-    /// The ballot whose candidate is sent a promise once that is published.
-    unanswered_elect: Option<Ballot>,
+    /// The ballot whose candidate is sent a promise once that is published, and when it first asked.
+    unanswered_elect: Option<(Ballot, Duration)>,
     pub(crate) session: Option<Session>,
     pub(crate) link_comparison: Option<LinkComparison>,
     /// Unverified certificates of checkpoints after the certified chain, by index.
@@ -176,8 +178,18 @@ impl Confirmer {
     }
 
     pub(crate) fn handle_elect(&mut self, sender: Sender, ballot: Ballot) {
-        if self.admit_ballot(sender, ballot) {
-            self.follower.unanswered_elect = Some(ballot);
+        if !self.admit_ballot(sender, ballot) {
+            return;
+        }
+        match self.follower.unanswered_elect {
+            // A new ballot would only wait for another sync.
+            Some((unanswered, asked_at)) if unanswered == ballot => {
+                let is_slow = self.now >= asked_at + self.timing.config.min_election_timeout / 2;
+                if is_slow && self.now < asked_at + MAX_PENDING_PROMISE_DURATION {
+                    self.send_to([sender.index], Body::PromisePending { ballot });
+                }
+            }
+            _ => self.follower.unanswered_elect = Some((ballot, self.now)),
         }
     }
 
@@ -287,12 +299,12 @@ impl Confirmer {
             .take_if(|session| session.ballot < promise);
         self.follower
             .unanswered_elect
-            .take_if(|ballot| *ballot < promise);
+            .take_if(|(ballot, _)| *ballot < promise);
         if self
             .acceptor
             .published()
             .is_some_and(|values| values.promise == promise)
-            && let Some(ballot) = self.follower.unanswered_elect.take()
+            && let Some((ballot, _)) = self.follower.unanswered_elect.take()
         {
             let accepted = self.acceptor.accepted();
             let checkpoints = self.acceptor.uncertified().to_vec();

@@ -210,7 +210,7 @@ pub enum Body {
         /// The mean time since the leader sent the newest message that a majority had answered.
         reply_age: Duration,
     },
-    /// Replaces a `Promise` while an earlier copy is in transit, so that the candidate waits for that one.
+    /// Replaces a `Promise` while it waits for a slow disk or an earlier copy is in transit, so that the candidate keeps waiting.
     PromisePending {
         /// The candidate's ballot.
         ballot: Ballot,

@@ -67,3 +67,33 @@ fn leader_stays_after_isolated_slow_syncs() {
     }
     assert_eq!(simulation.highest_round, round);
 }
+
+#[test]
+fn one_ballot_replaces_a_lost_leader_if_all_disks_are_slow() {
+    for (confirmer_count, sync_seconds) in [(3, 2), (5, 4), (15, 4)] {
+        let (mut simulation, leader) = start_cluster(confirmer_count);
+        let (writer, sync_delay) = (
+            (leader + 2) % confirmer_count,
+            Duration::from_secs(sync_seconds),
+        );
+        simulation.sync_delays.fill(sync_delay);
+        // The first candidate's disk is the slowest.
+        simulation.sync_delays[(leader + 1) % confirmer_count] = sync_delay * 3 / 2;
+        run_writes(&mut simulation, writer, Duration::from_secs(10));
+        let round = simulation.highest_round;
+        simulation.isolate(leader);
+        let latency = run_writes(&mut simulation, writer, WRITE_INTERVAL);
+        println!("{confirmer_count} confirmers: {latency:?}");
+        assert_eq!(simulation.highest_round, round + 1);
+        assert!(latency < 6 * sync_delay, "{latency:?}");
+    }
+}
+
+#[test]
+fn candidate_whose_disk_hangs_gives_way_within_seconds() {
+    let (mut simulation, leader) = start_cluster(5);
+    simulation.sync_delays[(leader + 1) % 5] = Duration::from_secs(600);
+    simulation.isolate(leader);
+    let latency = run_writes(&mut simulation, (leader + 3) % 5, WRITE_INTERVAL);
+    assert!(latency < Duration::from_secs(5), "{latency:?}");
+}
