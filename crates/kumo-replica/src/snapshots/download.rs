@@ -4,7 +4,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kumo_log::{Hash, codec};
-use kumo_store::{Storage, StoreError, snapshot::Chunk};
+use kumo_store::{
+    Storage, StoreError,
+    snapshot::{Chunk, SnapshotStore},
+};
 use kumo_sync::{
     replication::Peers,
     snapshot::{
@@ -24,23 +27,33 @@ use crate::{
     snapshots::{SnapshotJobOutput, candidates::Candidates, catalog::Catalog},
 };
 
+/// The rows of an incomplete chunk are stored at most this often, so a fast download stores none.
+const PARTIAL_CHUNK_INTERVAL: Duration = Duration::from_secs(2);
+
 pub(crate) struct Downloader {
     /// The target of the last download, until the node has it or has passed it. Its chunks are kept.
     stored_target: Option<SharedSnapshot>,
     downloads: Downloads,
     row_receiver: RowReceiver,
+    /// When the download last started, or stored rows.
+    rows_stored_at: Duration,
+    /// Whether the store may have a partial chunk.
+    has_partial_chunk: bool,
     /// Whether this node accepts steps, and so builds a base only once a snapshot is recommended.
     pub expects_steps: bool,
 }
 
 impl Downloader {
     /// Continues the download of an earlier process, once a peer can supply it.
-    pub fn open(storage: &Storage) -> Self {
+    pub fn open(storage: &Storage, store: &SnapshotStore) -> Self {
         let stored_target: Option<SharedSnapshot> = RecordKind::DownloadTarget.read(storage, &[]);
         Self {
             downloads: Downloads::new(stored_target.clone()),
+            row_receiver: (stored_target.as_ref())
+                .map_or_else(RowReceiver::default, |_| RowReceiver::resume(store)),
+            rows_stored_at: Duration::ZERO,
+            has_partial_chunk: stored_target.is_some(),
             stored_target,
-            row_receiver: RowReceiver::default(),
             expects_steps: false,
         }
     }
@@ -126,11 +139,25 @@ impl Downloader {
     pub fn decode_rows(&mut self, peers: &mut Peers, catalog: &Catalog, env: &mut Environment) {
         if !self.downloads.is_unfinished() {
             self.row_receiver.discard_state();
+            self.remove_partial_chunk(catalog);
         }
         if let Some(mut job) = self.row_receiver.poll_job(catalog.store()) {
+            job.stores_partial_chunk = !job.piece.is_chunk_end
+                && env.now() >= self.rows_stored_at + PARTIAL_CHUNK_INTERVAL;
+            if job.stores_partial_chunk || job.piece.is_chunk_end {
+                self.rows_stored_at = env.now();
+            }
             env.start_urgent_job(move || SnapshotJobOutput::DecodedRows(job.run(), job).into());
         }
         self.request_undecoded_chunks(peers, env);
+    }
+
+    fn remove_partial_chunk(&mut self, catalog: &Catalog) {
+        if std::mem::take(&mut self.has_partial_chunk)
+            && let Err(error) = catalog.store().remove_partial_chunk()
+        {
+            tracing::debug!("cannot remove a partial snapshot chunk: {error}");
+        }
     }
 
     /// Once the link is idle and the download waits only for a slow decoder, asks for the remaining chunks
@@ -273,6 +300,7 @@ impl Downloader {
                 "downloading a snapshot"
             );
             downloads.start(target.clone(), catalog.stored_chunks());
+            self.rows_stored_at = now;
             self.store_target(&mut context.storage, Some(target));
         } else if min_count.is_some() {
             deadline = deadline.min(now + super::RETRY_DELAY);
@@ -297,6 +325,7 @@ impl Downloader {
         job: DecodingJob,
     ) {
         let hash = job.piece.rows.chunk;
+        self.has_partial_chunk |= job.stores_partial_chunk;
         if !self.row_receiver.finish_job(job) {
             return;
         }
@@ -314,6 +343,7 @@ impl Downloader {
             Err(error) => {
                 tracing::warn!("cannot decode snapshot rows, so they are requested again: {error}");
                 self.row_receiver.record_failure();
+                self.remove_partial_chunk(catalog);
                 self.downloads.cancel_request(&mut context.peers);
                 catalog.list_chunks();
             }

@@ -225,7 +225,7 @@ impl SnapshotManager {
             candidates,
             builder: Builder::new(config),
             certification: Certification::default(),
-            downloader: Downloader::open(storage),
+            downloader: Downloader::open(storage, catalog.store()),
             uploader: Uploader::open(&catalog, config),
             installation: Installation::new(view.clone(), storage.history().checkpoint_count()),
             outcome_repair: OutcomeRepair::new(view.clone()),

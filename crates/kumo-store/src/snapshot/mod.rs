@@ -7,6 +7,7 @@
 mod chunk;
 mod cursor;
 mod key_columns;
+mod partial;
 mod rows;
 mod value_columns;
 

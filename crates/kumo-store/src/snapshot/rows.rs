@@ -23,7 +23,7 @@ pub(super) const FIRST_SHORT_VALUE_COLUMN: usize = 5;
 pub(super) const COLUMN_COUNT: usize = FIRST_SHORT_VALUE_COLUMN + MAX_SHORT_VALUE_BYTES;
 
 /// Takes the rows of one chunk, by ascending key.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct RowChunker {
     columns: [Vec<u8>; COLUMN_COUNT],
     previous_key: Vec<u8>,

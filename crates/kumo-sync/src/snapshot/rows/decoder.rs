@@ -30,6 +30,19 @@ impl StreamDecoder {
         }
     }
 
+    /// Continues from the partial chunk in the store. Returns its hash and its row count.
+    pub fn load_partial_chunk(&mut self) -> Result<Option<(Hash, u32)>, StoreError> {
+        self.partial = self.store.read_partial_chunk()?;
+        Ok((self.partial.as_ref()).map(|(hash, row_count, _)| (*hash, *row_count)))
+    }
+
+    /// Stores the decoded rows of an incomplete chunk for a later process.
+    pub fn store_partial_chunk(&self) -> Result<(), StoreError> {
+        (self.partial.as_ref()).map_or(Ok(()), |(hash, _, chunker)| {
+            self.store.write_partial_chunk(hash, chunker)
+        })
+    }
+
     /// Returns the compressed chunk if `piece` completes one. Its content then has the hash that `piece`
     /// names. After an error, the decoder must not be used again.
     pub fn decode_piece(&mut self, piece: &RowPiece) -> Result<Option<Bytes>, StoreError> {

@@ -49,12 +49,20 @@ pub struct DecodingJob {
     decoder: Box<StreamDecoder>,
     /// The piece.
     pub piece: RowPiece,
+    /// Whether the rows of an incomplete chunk are stored for [`RowReceiver::resume`].
+    pub stores_partial_chunk: bool,
 }
 
 impl DecodingJob {
     /// Returns the verified and compressed chunk, if the piece completes one.
     pub fn run(&mut self) -> Result<Option<Bytes>, StoreError> {
-        self.decoder.decode_piece(&self.piece)
+        let chunk = self.decoder.decode_piece(&self.piece)?;
+        if self.stores_partial_chunk
+            && let Err(error) = self.decoder.store_partial_chunk()
+        {
+            tracing::debug!("cannot store a partial snapshot chunk: {error}");
+        }
+        Ok(chunk)
     }
 }
 
@@ -64,6 +72,22 @@ impl DecodingJob {
 pub struct WindowExceeded;
 
 impl RowReceiver {
+    /// Starts with the partial chunk that an earlier process has left in `store`, if that is intact.
+    pub fn resume(store: &SnapshotStore) -> Self {
+        let mut decoder = Box::new(StreamDecoder::new(store.clone()));
+        let partial_chunk = decoder.load_partial_chunk().unwrap_or_else(|error| {
+            tracing::warn!(
+                "cannot read a partial snapshot chunk, so it is downloaded again: {error}"
+            );
+            None
+        });
+        Self {
+            partial_chunk,
+            decoder: partial_chunk.map(|_| decoder),
+            ..Self::default()
+        }
+    }
+
     /// Starts a stream from `link`, and returns the request for the chunks `hashes` of the snapshot at
     /// `checkpoint_count`. It omits the rows that have arrived. `base_count` is that of the stored snapshot.
     pub fn build_request(
@@ -135,6 +159,7 @@ impl RowReceiver {
         Some(DecodingJob {
             decoder: self.decoder.take().unwrap_or_else(create_decoder),
             piece: piece.clone(),
+            stores_partial_chunk: false,
         })
     }
 

@@ -89,6 +89,24 @@ fn a_new_stream_continues_within_a_chunk_and_repeats_no_row() {
 }
 
 #[test]
+fn a_new_process_continues_within_a_chunk_and_repeats_no_row() {
+    let rows = generate_rows(1, 4_000, 400);
+    let mut transfer = Transfer::new(&Rows::new(), &rows);
+    while transfer.send_request(LINK) {
+        transfer.deliver_piece().unwrap();
+        let mut job = transfer.receiver.poll_job(&transfer.device_store).unwrap();
+        job.stores_partial_chunk = true;
+        assert!(transfer.run_decoding_job(job).unwrap());
+        transfer.receiver = RowReceiver::resume(&transfer.device_store);
+        let pieces = transfer.sent_pieces.iter();
+        let row_count: usize = pieces.map(|piece| piece.rows.indexes.len()).sum();
+        assert!(row_count <= rows.len());
+    }
+    transfer.assert_complete();
+    assert!(transfer.sent_pieces.len() > 8);
+}
+
+#[test]
 fn an_invalid_piece_stores_nothing_and_the_next_request_depends_on_less() {
     let changes: [fn(&mut RowPiece); 7] = [
         |piece| piece.bytes = piece.bytes.iter().map(|byte| byte ^ 1).collect(),
