@@ -62,6 +62,8 @@ pub enum FaultKind {
     DroppingLink,
     BlockedUdp,
     TruckAbsence,
+    /// The nodes' site has a budget, which delays only their own views.
+    UplinkBudget,
     /// A consequence of other faults: the nodes reach no confirmer majority in the whole interval.
     NoMajority,
 }
@@ -100,7 +102,10 @@ impl FaultKind {
 
     /// Whether the fault may delay confirmation or a download.
     pub fn may_delay(self) -> bool {
-        !matches!(self, FaultKind::ClockJump | FaultKind::BlockedUdp)
+        !matches!(
+            self,
+            FaultKind::ClockJump | FaultKind::BlockedUdp | FaultKind::UplinkBudget
+        )
     }
 
     pub fn clears_boot_marker(self) -> bool {

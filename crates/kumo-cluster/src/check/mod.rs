@@ -23,6 +23,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::ensure;
+use kumo_node::UplinkBudget;
 use serde::Deserialize;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
@@ -67,6 +68,11 @@ pub struct CheckArguments {
     /// 200000 [default: 200000 with at least 60 --seconds, and otherwise 0].
     #[arg(long, value_name = "COUNT", conflicts_with_all = ["upgrade_from", "nodes", "hub_hosts", "load_record"])]
     absence_operations: Option<usize>,
+    #[command(flatten)]
+    links: LinkArgs,
+    /// Gives the first camp this budget during the faults. Its devices then restart without it.
+    #[arg(long, value_name = "N", conflicts_with_all = ["nodes", "hub_hosts", "upgrade_from"], allow_negative_numbers = true)]
+    uplink_budget_mb_per_day: Option<UplinkBudget>,
     /// How long the nodes may take to agree after the last fault.
     #[arg(long, default_value_t = 120)]
     convergence_seconds: u64,
@@ -111,6 +117,7 @@ struct ClusterFile {
 impl CheckArguments {
     /// Runs the check, and fails if the record violates a promise.
     pub fn run(self, is_json: bool) -> anyhow::Result<()> {
+        self.links.enter_namespace()?;
         let mut record = match &self.load_record {
             Some(path) => Record::load(path)?,
             None => run_command(self.produce_record())?,
@@ -148,9 +155,10 @@ impl CheckArguments {
             links: ProfileName::Field,
             ..LinkArgs::default()
         };
+        config.links = self.links.build_profile();
         let is_local = self.hosts.hub_hosts.is_empty();
         config.plan.has_single_founder = is_local;
-        if is_local && self.count_absence_operations() > 0 {
+        if is_local && !self.has_shaped_links() && self.count_absence_operations() > 0 {
             config.links.camp_uplink = links.build_profile().camp_uplink;
         }
         if let Some(path) = &self.upgrade_from {
@@ -183,6 +191,10 @@ impl CheckArguments {
             && self.upgrade_from.is_none()
             && self.devices > 0;
         (self.absence_operations).unwrap_or(DEFAULT_ABSENCE_OPERATIONS * usize::from(is_default))
+    }
+
+    fn has_shaped_links(&self) -> bool {
+        self.links.build_profile() != LinkArgs::default().build_profile()
     }
 
     async fn wait_for_end(&self, duration: Duration) {
@@ -231,7 +243,9 @@ impl CheckArguments {
                             .await?;
                     }
                     let schedule = Schedule::new(cluster, &recorder, seed, truck_size);
-                    schedule.run(duration, early_backups).await?;
+                    (cluster.get_emulator()).set_shaping(self.has_shaped_links());
+                    (schedule.run(duration, early_backups, self.uplink_budget_mb_per_day)).await?;
+                    cluster.get_emulator().set_shaping(false);
                 }
                 None => self.wait_for_end(duration).await,
             }

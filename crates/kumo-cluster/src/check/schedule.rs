@@ -8,6 +8,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use kumo_node::UplinkBudget;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -115,12 +116,18 @@ impl Schedule {
         }
     }
 
-    /// Runs rounds until `duration` has passed. Every fault is undone when it returns.
+    /// Runs rounds until `duration` has passed. The first camp has `budget` meanwhile. Every fault is undone when it returns.
     pub async fn run(
         mut self,
         duration: Duration,
         early_backups: &EarlyBackups,
+        budget: Option<UplinkBudget>,
     ) -> anyhow::Result<()> {
+        let start = read_clock();
+        if let Some(budget) = budget {
+            let argument = format!("--uplink-budget-mb-per-day={}", f64::from(budget));
+            self.restart_first_camp(vec![argument]).await?;
+        }
         if self.recorder.hub_count > 2 {
             let hold = MAX_EARLY_EPOCH_HOLD.min(duration / 2);
             self.run_early_epoch_round(early_backups, hold).await?;
@@ -135,7 +142,28 @@ impl Schedule {
             self.take_backup(node).await?;
             sleep(self.draw_duration(GAP_MILLISECONDS)).await;
         }
+        if budget.is_some() {
+            let nodes = self.restart_first_camp(Vec::new()).await?;
+            self.declare(FaultKind::UplinkBudget, &nodes, start);
+        }
         Ok(())
+    }
+
+    /// Returns the camp's devices, which from now on start with `serve_arguments`.
+    async fn restart_first_camp(&self, serve_arguments: Vec<String>) -> anyhow::Result<Vec<usize>> {
+        let (devices, start) = (self.cluster.list_devices(), read_clock());
+        let get_site = |node: usize| &self.cluster.get_nodes()[node].site;
+        let nodes = Vec::from_iter(
+            devices
+                .clone()
+                .filter(|node| get_site(*node) == get_site(devices.start)),
+        );
+        // The first device is enough: the others learn the budget from it.
+        (self.cluster).set_serve_arguments(devices.start..devices.start + 1, serve_arguments);
+        self.cluster.stop_nodes(nodes.clone());
+        self.cluster.start_nodes(nodes.clone()).await?;
+        self.declare(FaultKind::Kill, &nodes, start);
+        Ok(nodes)
     }
 
     fn draw_duration(&mut self, milliseconds: Range<u64>) -> Duration {

@@ -216,6 +216,8 @@ struct Network {
     sources: HashMap<IpAddr, usize>,
     profile: LinkProfile,
     uplinks: BTreeMap<String, Uplink>,
+    /// By node index, the uplinks that devices have in place of their site's. The site's counters omit them.
+    extra_uplinks: BTreeMap<usize, Uplink>,
     /// For each node, the link that carries all that it sends to other hubs, if it is a hub.
     hub_links: Vec<Arc<Bottleneck>>,
     /// Numbers the links of single connections, so that a redial does not repeat the same losses.
@@ -249,6 +251,24 @@ impl Network {
                 uplinks.insert(node.site.clone(), shared);
             }
         }
+        let has_extra_uplink = |index: &usize| {
+            let site = &nodes[*index].site;
+            let rank = nodes[..*index]
+                .iter()
+                .filter(|node| node.site == *site)
+                .count();
+            SiteKind::classify(site) != SiteKind::Hub && rank < profile.extra_uplink_count.into()
+        };
+        let create_extra_uplink = |index| {
+            let (shape, link_id) = (profile.extra_uplink, 3 * nodes.len() + 2 * index);
+            let up = Bottleneck::new(shape, shape.up_rate, link_id);
+            let down = Bottleneck::new(shape, shape.down_rate, link_id + 1);
+            (index, Uplink { up, down })
+        };
+        let extra_uplinks = (0..nodes.len())
+            .filter(has_extra_uplink)
+            .map(create_extra_uplink)
+            .collect();
         let create_hub_link = |index| {
             let link_id = 2 * nodes.len() + index;
             Bottleneck::new(profile.hub_link, profile.hub_link.up_rate, link_id)
@@ -266,6 +286,7 @@ impl Network {
             private_link_count: AtomicUsize::new(0),
             profile,
             uplinks,
+            extra_uplinks,
             hub_links: (0..nodes.len()).map(create_hub_link).collect(),
             counters: nodes.iter().map(|_| NodeCounters::default()).collect(),
             disconnections: watch::Sender::new(side_indexes.clone()),
@@ -291,7 +312,11 @@ impl Network {
 
     fn build_route(&self, source: usize, target: usize) -> Route {
         let (source_site, target_site) = (&self.nodes[source].site, &self.nodes[target].site);
-        let bottlenecks = match (self.uplinks.get(source_site), self.uplinks.get(target_site)) {
+        let find_uplink = |node, site| self.extra_uplinks.get(&node).or(self.uplinks.get(site));
+        let bottlenecks = match (
+            find_uplink(source, source_site),
+            find_uplink(target, target_site),
+        ) {
             (None, None) => vec![self.hub_links[source].clone()],
             _ if self.profile.is_same_lan(source_site, target_site) => {
                 let shape = self.profile.site_link;

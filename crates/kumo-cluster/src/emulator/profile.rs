@@ -83,6 +83,10 @@ pub struct LinkProfile {
     pub mixed_percent: u8,
     /// The uplink that all devices of a truck share.
     pub truck_uplink: LinkShape,
+    /// The own uplink of each of the first `extra_uplink_count` devices of a camp or truck.
+    pub extra_uplink: LinkShape,
+    /// The number of those devices.
+    pub extra_uplink_count: u8,
     /// All connections from one hub to the other hubs, together.
     pub hub_link: LinkShape,
     /// Each connection inside a camp or truck.
@@ -159,6 +163,12 @@ pub struct LinkArgs {
     /// Overrides for the uplinks of trucks, applied after --uplink.
     #[arg(long, value_name = "OVERRIDES")]
     pub truck_link: Option<LinkOverride>,
+    /// Gives this many devices of each camp and truck an uplink of their own.
+    #[arg(long, value_name = "COUNT", default_value_t = 0)]
+    pub extra_uplinks: u8,
+    /// Overrides for those uplinks, applied after --uplink.
+    #[arg(long, value_name = "OVERRIDES", requires = "extra_uplinks")]
+    pub extra_uplink: Option<LinkOverride>,
     /// Overrides for the links between hubs. A rate limits what one hub sends to all others together.
     #[arg(long, value_name = "OVERRIDES")]
     pub hub_link: Option<LinkOverride>,
@@ -212,6 +222,8 @@ impl LinkArgs {
             mixed_uplink: select_shapes(self.mixed_links.unwrap_or_default())[0],
             mixed_percent: self.mixed_links.map_or(0, |_| self.mixed_percent),
             truck_uplink: apply(self.truck_link, camp_uplink),
+            extra_uplink: apply(self.extra_uplink, camp_uplink),
+            extra_uplink_count: self.extra_uplinks,
             hub_link: apply(self.hub_link, hub_link),
             site_link: apply(self.site_link, site_link),
             uses_tunnel: self.packets,

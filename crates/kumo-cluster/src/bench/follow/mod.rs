@@ -17,7 +17,7 @@ use super::threads::{
     read_written_bytes,
 };
 use super::{run_on_new_cluster, wait_until_quiet};
-use crate::client::NodeClient;
+use crate::client::{KeyKind, NodeClient};
 use crate::emulator::LinkArgs;
 use crate::launcher::{Cluster, ClusterConfig, ClusterPlan, ProgramArgs};
 use crate::names::format_truck_name;
@@ -58,6 +58,9 @@ pub struct FollowArgs {
     /// The content of the generated operations.
     #[arg(long, value_enum, default_value = "standard")]
     data: DataKind,
+    /// The kind of each operation's idempotency key.
+    #[arg(long, value_enum, default_value = "issued")]
+    keys: KeyKind,
     /// Seed of the generated workload.
     #[arg(long, default_value_t = 1)]
     seed: u64,
@@ -162,7 +165,7 @@ impl FollowArgs {
         };
         let members = (cluster.list_devices().len()..self.devices).map(create_member);
         cluster.enrol_writers(&Vec::from_iter(members)).await?;
-        let (saved, admin) = (SavedOperations::default(), cluster.get_client(0));
+        let (saved, admin) = (SavedOperations::new(self.keys), cluster.get_client(0));
         saved.write_confirmed(admin, workload.open_setup()?).await?;
         let length = admin.get_digest().await?.length;
         (cluster.wait_for_confirmed_length(cluster.list_nodes(), length)).await?;

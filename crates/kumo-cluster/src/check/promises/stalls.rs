@@ -82,10 +82,12 @@ fn names_true_cause(index: &Index<'_>, sample: &StatusSample, is_removed: bool) 
         false => has_any_fault(FaultKind::may_delay, now),
     };
     let is_disk_full = index.has_fault(sample.node, |kind| kind == FaultKind::FullDisk, now);
+    let has_budget = index.has_fault(sample.node, |kind| kind == FaultKind::UplinkBudget, now);
     // The general report of a stall names no cause.
     let has_cause = (status.confirmation_wait.as_ref())
         .is_some_and(|text| !text.contains("has been unconfirmed for"));
     has_cause && (is_wait_true || is_removed)
+        || has_budget && has_phrase(&["budget"])
         || is_disk_full && has_phrase(&["full", "space"])
         || has_any_fault(FaultKind::loses_disk, past)
             && has_phrase(&["missing entries", "wait for", "waits for"])
