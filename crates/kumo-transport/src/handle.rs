@@ -132,6 +132,7 @@ impl Transport {
             race: Arc::default(),
             source_ip: local_address.ip(),
             counters: statistics.bytes.clone(),
+            report_late_answer: create_reporter(&inputs, |()| Input::LateAnswer),
             report_connection: create_reporter(&inputs, |(session, dialed)| {
                 Input::Connected(session, dialed)
             }),

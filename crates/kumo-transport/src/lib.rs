@@ -16,6 +16,7 @@ mod event;
 pub mod fuzzing;
 mod gossip;
 mod handle;
+mod hint_file;
 mod hub_meter;
 mod listener;
 mod multipath;

@@ -5,9 +5,9 @@
 
 use std::{
     collections::BTreeMap,
-    fs, io,
+    io,
     net::SocketAddr,
-    path::{Path, PathBuf},
+    path::Path,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering},
@@ -16,19 +16,16 @@ use std::{
     time::Duration,
 };
 
-use kumo_log::codec;
 use kumo_sync::topology::Address;
 use parking_lot::Mutex;
 use tokio::{sync::broadcast, time::timeout};
-use xxhash_rust::xxh3::xxh3_64;
 
-use crate::address_book::write_file;
+use crate::hint_file::HintFile;
 
 /// How long a dial waits for a lookup if the name has an earlier result.
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(2);
 /// The most names whose results are kept.
 const MAX_KEPT_NAMES: usize = 2_048;
-const FILE_VERSION: u8 = 1;
 const FILE_NAME: &str = "resolved-names";
 
 type Results = BTreeMap<Address, Vec<SocketAddr>>;
@@ -84,24 +81,20 @@ fn keep_result(address: &Address, mut result: Vec<SocketAddr>) {
 
 /// The file that carries the last results over a restart. Its loss or damage is harmless.
 pub(crate) struct SavedNames {
-    /// The lock orders concurrent writes.
-    path: Option<Arc<Mutex<PathBuf>>>,
+    file: Option<HintFile>,
     saved_change_count: u64,
 }
 
 impl SavedNames {
     /// Reads the file beside `address_file`.
     pub fn load(address_file: Option<&Path>) -> Self {
-        let path = address_file.map(|path| path.with_file_name(FILE_NAME));
-        let bytes = path.as_ref().and_then(|path| fs::read(path).ok());
-        for (address, result) in bytes
-            .and_then(|bytes| decode_file(&bytes))
-            .unwrap_or_default()
-        {
+        let file = address_file.map(|path| HintFile::new(path.with_file_name(FILE_NAME)));
+        let results: Option<Results> = file.as_ref().and_then(HintFile::read_value);
+        for (address, result) in results.unwrap_or_default() {
             LAST_RESULTS.lock().entry(address).or_insert(result);
         }
         Self {
-            path: path.map(|path| Arc::new(path.into())),
+            file,
             saved_change_count: 0,
         }
     }
@@ -110,30 +103,11 @@ impl SavedNames {
     pub fn save_changes(&mut self) {
         let change_count = CHANGE_COUNT.load(Ordering::Relaxed);
         if std::mem::replace(&mut self.saved_change_count, change_count) != change_count
-            && let Some(path) = self.path.clone()
+            && let Some(file) = &self.file
         {
-            tokio::task::spawn_blocking(move || {
-                let path = path.lock();
-                let bytes = encode_file(&LAST_RESULTS.lock());
-                if let Err(error) = write_file(&path, &bytes) {
-                    tracing::debug!(%error, path = %path.display(), "cannot save the resolved names");
-                }
-            });
+            file.write_value(&*LAST_RESULTS.lock());
         }
     }
-}
-
-fn encode_file(results: &Results) -> Vec<u8> {
-    let mut bytes = codec::encode(&(FILE_VERSION, results));
-    bytes.extend(xxh3_64(&bytes).to_le_bytes());
-    bytes
-}
-
-fn decode_file(bytes: &[u8]) -> Option<Results> {
-    let (body, _) = (bytes.split_last_chunk())
-        .filter(|(body, checksum)| xxh3_64(body).to_le_bytes() == **checksum)?;
-    let (version, results): (u8, Results) = codec::decode("resolved names", body).ok()?;
-    (version == FILE_VERSION).then_some(results)
 }
 
 fn subscribe_to_lookup(address: &Address) -> io::Result<broadcast::Receiver<LookupResult>> {
@@ -161,7 +135,10 @@ fn subscribe_to_lookup(address: &Address) -> io::Result<broadcast::Receiver<Look
 
 #[cfg(test)]
 mod tests {
+    use std::fs;
+
     use super::*;
+    use crate::hint_file::encode_file;
 
     #[tokio::test]
     async fn a_failed_lookup_returns_the_result_of_an_earlier_process() {
@@ -171,7 +148,7 @@ mod tests {
             vec![([127, 0, 0, 1], 9).into()],
         );
         let directory = tempfile::tempdir().unwrap();
-        let mut bytes = encode_file(&[(address.clone(), expected.clone())].into());
+        let mut bytes = encode_file(&Results::from([(address.clone(), expected.clone())]));
         for expected in [None, Some(expected)] {
             bytes[3] ^= 1;
             fs::write(directory.path().join(FILE_NAME), &bytes).unwrap();

@@ -84,6 +84,8 @@ pub(super) struct DialPlan<'a> {
     /// Whether the node probes devices although its group is a majority.
     pub is_recovering_alone: bool,
     pub linked_peers: &'a BTreeMap<PublicKey, LinkId>,
+    /// The hub whose link is silent, and stays open too long to wait for its end.
+    pub suspended_hub: Option<PublicKey>,
 }
 
 impl DialPlan<'_> {
@@ -105,7 +107,10 @@ impl DialPlan<'_> {
             }
             Purpose::Probe => !target.is_hub && (self.is_confirmer || !is_local),
         };
-        let is_linked = |key| key == self.own_key || self.linked_peers.contains_key(&key);
+        let is_linked = |key| {
+            key == self.own_key
+                || (self.linked_peers.contains_key(&key) && self.suspended_hub != Some(key))
+        };
         has_purpose && !target.key.is_some_and(is_linked)
     }
 

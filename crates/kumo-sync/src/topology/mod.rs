@@ -430,7 +430,7 @@ impl Topology {
     }
 
     /// Whether this node has no upstream peer in its own site.
-    fn is_relay(&self) -> bool {
+    pub fn is_relay(&self) -> bool {
         self.route.find_relay(self.node.site) == Some(self.route.path.len() - 1)
     }
 

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use kumo_log::PublicKey;
 
-use super::{Address, Group, LinkId, Topology};
+use super::{Address, Group, LinkId, Responsiveness, Topology};
 
 /// How long a device that has agreed to become the relay dials the hub for that.
 const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(30);
@@ -26,6 +26,7 @@ pub(super) struct Preferences {
     takeover_end: Duration,
     /// The earliest time at which to leave a slow hub.
     hub_change_at: Duration,
+    has_persistent_uplink: bool,
     /// The bytes per second of each hub that has a slow uplink, and until when that counts.
     hub_rates: BTreeMap<PublicKey, (u32, Duration)>,
     /// Until when each hub whose view is behind is avoided.
@@ -40,6 +41,30 @@ impl Topology {
                 && self.is_mutual(*link)
                 && (self.is_relay() || self.configured_site == super::SiteId::from_name(""))
         })
+    }
+
+    /// Sets whether a link to a hub stays open for minutes of silence. That hub is then dialed again meanwhile.
+    pub fn set_persistent_uplink(&mut self, is_persistent: bool) {
+        if std::mem::replace(&mut self.preferences.has_persistent_uplink, is_persistent)
+            != is_persistent
+        {
+            self.schedule_update();
+        }
+    }
+
+    /// The hub of a persistent uplink that is silent, unless a newer link leads to it.
+    pub(super) fn find_suspended_hub(&self) -> Option<PublicKey> {
+        let uplink = self
+            .upstream
+            .filter(|_| self.preferences.has_persistent_uplink)?;
+        let peer = self.links.get(uplink)?.peer;
+        let mut links = self.links.iter().filter(|(_, state)| state.peer == peer);
+        (links.all(|(_, state)| state.responsiveness == Responsiveness::Silent)).then_some(peer)
+    }
+
+    /// The address of the hub that this site prefers.
+    pub fn get_preferred_hub(&self) -> Option<&Address> {
+        self.hubs.as_ref()?.first()
     }
 
     /// The addresses of the nodes that are known or assumed to be hubs.

@@ -172,7 +172,9 @@ impl Topology {
         purposes.extend(neighbor_plan.map(|(delay, _)| (Purpose::Neighbor, delay)));
         let is_probing = purposes.contains_key(&Purpose::Probe);
         let probe_times = is_probing.then(|| self.compute_probe_times(now));
+        let suspended_hub = self.find_suspended_hub();
         let plan = DialPlan {
+            suspended_hub,
             probe_times: probe_times.unwrap_or_default(),
             route: &self.route,
             purposes,

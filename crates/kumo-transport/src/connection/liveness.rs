@@ -29,6 +29,9 @@ const MAX_TIMER_DELAY: Duration = Duration::from_millis(100);
 /// How long a QUIC connection may be silent in the middle of a transfer, if its usual timeout is shorter. A new connection
 /// would lose the bytes in flight and several round trips. The link is reported as silent meanwhile.
 const OUTAGE_ALLOWANCE: Duration = Duration::from_secs(30);
+/// How long a QUIC uplink that is thin or has short contacts may be silent, with or without a transfer. A new connection would
+/// take much of the next contact. See `journal/merge/short-contacts.md`.
+const PERSISTENT_OUTAGE_ALLOWANCE: Duration = Duration::from_secs(600);
 /// A transfer is in progress if this many bulk bytes have passed within this time.
 const TRANSFER_THRESHOLD: (usize, Duration) = (24 << 10, Duration::from_secs(5));
 /// With a shorter round trip, a new connection costs too little for that allowance.
@@ -71,6 +74,10 @@ pub(super) struct Liveness {
     pub is_quic: bool,
     /// Whether the peer is the upstream peer and no confirmer.
     pub is_to_relay: bool,
+    /// Whether the connection has the [`PERSISTENT_OUTAGE_ALLOWANCE`].
+    pub is_persistent: bool,
+    /// Whether this end dialed a hub.
+    pub is_to_hub: bool,
     /// On QUIC, when the first packet after the last acknowledged one was sent.
     pub unacknowledged_since: Option<Duration>,
     last_acknowledged_at: Duration,
@@ -101,6 +108,8 @@ impl Liveness {
             queue_delay: Duration::ZERO,
             is_quic: false,
             is_to_relay: false,
+            is_persistent: false,
+            is_to_hub: false,
             unacknowledged_since: None,
             last_acknowledged_at: Duration::ZERO,
             one_way_duration: None,
@@ -177,6 +186,12 @@ impl Liveness {
         self.last_heard_at < self.transferring_until
     }
 
+    /// Whether a persistent connection has been silent at its last keepalive. It then sends no heartbeats, which would
+    /// all be retransmitted in the next contact.
+    pub fn is_suspended(&self) -> bool {
+        self.is_persistent && self.last_keepalive_at >= self.get_end_time(Responsiveness::Overdue)
+    }
+
     pub fn record_keepalive(&mut self, now: Duration) {
         self.last_keepalive_at = now;
         self.pinged_at.get_or_insert(now);
@@ -184,6 +199,13 @@ impl Liveness {
 
     /// When to send a QUIC keepalive: as soon as a transfer stalls, and otherwise once an answer is late.
     pub fn get_keepalive_time(&self) -> Duration {
+        if self.is_suspended() {
+            // Only the site's packets find the next contact, since its address may have changed by then.
+            return match self.is_to_hub {
+                true => self.last_keepalive_at + KEEPALIVE_INTERVAL,
+                false => Duration::MAX,
+            };
+        }
         let silent_since = match (self.is_quic, self.is_transferring()) {
             (false, _) => return Duration::MAX,
             (true, true) => self.last_heard_at,
@@ -253,6 +275,9 @@ impl Liveness {
     /// An end that is not reading cannot answer pings, so it sends its own more often than the
     /// peer's shortest timeout.
     pub fn get_ping_time(&self, is_reading: bool) -> Duration {
+        if self.is_suspended() {
+            return Duration::MAX;
+        }
         if !is_reading {
             return self.last_sent_at + ACTIVE_PING_DELAY;
         }
@@ -325,7 +350,10 @@ impl Liveness {
         }
         let has_allowance =
             self.is_quic && self.is_transferring() && self.base_round_trip >= MIN_OUTAGE_ROUND_TRIP;
-        let allowance = OUTAGE_ALLOWANCE * u32::from(has_allowance);
+        let allowance = match self.is_persistent {
+            true => PERSISTENT_OUTAGE_ALLOWANCE,
+            false => OUTAGE_ALLOWANCE * u32::from(has_allowance),
+        };
         self.get_expected_time() + timeout.max(allowance)
     }
 

@@ -87,6 +87,8 @@ pub(crate) struct Settings {
     pub is_to_hub: bool,
     /// Whether the peer is the upstream peer and no confirmer, whichever end dialed.
     pub is_to_relay: bool,
+    /// Whether this is an uplink that is thin or has short contacts. Over QUIC, it then outlasts long outages.
+    pub is_persistent: bool,
     /// Whether the connection reports its [`Report::Loads`].
     pub reports_load: bool,
     /// Whether large messages count against the memory budget for unknown keys.
@@ -191,6 +193,8 @@ pub(crate) struct Connection {
     responsiveness: Responsiveness,
     reported_rate: u64,
     is_thin: bool,
+    /// On a hub, whether a member's bulk message has taken over a second to arrive.
+    has_slow_upload: bool,
     /// Whether the engine has yet to be told that this TCP path is long.
     may_upgrade: bool,
     settings: Settings,
@@ -233,6 +237,7 @@ impl Connection {
             responsiveness: Responsiveness::Responsive,
             reported_rate: 0,
             is_thin: false,
+            has_slow_upload: false,
             may_upgrade: true,
             settings,
         };
@@ -288,7 +293,11 @@ impl Connection {
                     Some(Command::SubflowPacket(id, bytes)) => self.handle_sealed_packet(id, &bytes),
                     Some(Command::Offer(message)) => self.offer_message(message),
                     Some(Command::Configure(settings)) => self.configure(settings),
-                    Some(Command::EndOutageAllowance) => self.liveness.forget_transfer(),
+                    Some(Command::EndOutageAllowance) => {
+                        self.has_slow_upload = false;
+                        self.update_persistence();
+                        self.liveness.forget_transfer();
+                    }
                     Some(Command::Close) => return self.close_gracefully().await,
                     None => return Ok(()),
                 },
@@ -324,6 +333,8 @@ impl Connection {
         self.settings = settings;
         self.update_heartbeat();
         self.liveness.is_to_relay = settings.is_to_relay;
+        self.liveness.is_to_hub = settings.is_to_hub;
+        self.update_persistence();
         self.window.is_mesh = settings.is_mesh;
         self.window.is_uplink = settings.heartbeat_interval >= MIN_UPLINK_INTERVAL;
         if settings.is_on_hub && !self.liveness.is_quic {
@@ -337,6 +348,14 @@ impl Connection {
         if let Carrier::Quic(streams) = &mut self.carrier {
             streams.set_receive_window(settings.is_unknown_key);
         }
+    }
+
+    /// A hub also waits for the rest of a slow upload, since the relay's first contact may end before it has announced anything.
+    fn update_persistence(&mut self) {
+        let inbox = &self.readers[self.get_bulk_reader_index()].inbox;
+        let awaits_upload = self.has_slow_upload && inbox.get_partial_length().is_some();
+        self.liveness.is_persistent =
+            self.liveness.is_quic && (self.settings.is_persistent || awaits_upload);
     }
 
     fn update_heartbeat(&mut self) {
@@ -402,6 +421,7 @@ impl Connection {
 
     fn update_last_heard(&mut self, now: Duration) {
         self.update_queue_delay();
+        self.update_persistence();
         let last_read_at = self.carrier.get_last_heard_time();
         let sent_at = self
             .carrier
@@ -440,6 +460,13 @@ impl Connection {
         {
             streams.send_keepalive();
             self.liveness.record_keepalive(now);
+        }
+        if let Some(streams) = self
+            .carrier
+            .as_quic()
+            .filter(|_| self.liveness.is_suspended())
+        {
+            streams.suspend_probes();
         }
         self.update_responsiveness(now);
         self.finish_load_tick(now);

@@ -187,7 +187,8 @@ impl Connection {
     }
 
     /// A message from a hub that takes this long may not end before the process does.
-    pub(super) fn report_bulk_progress(&self, reader_index: usize) {
+    pub(super) fn report_bulk_progress(&mut self, reader_index: usize) {
+        self.has_slow_upload |= self.settings.is_on_hub && !self.settings.is_unknown_key;
         if self.settings.is_to_hub {
             self.readers[reader_index].inbox.store_partial_message();
         }

@@ -1,5 +1,6 @@
 //! Opens authenticated connections in both directions, within limits on their number and time.
 
+mod deferral;
 mod race;
 
 use std::{
@@ -28,17 +29,13 @@ use crate::{
     task::{Reporter, TaskGuard},
     tls::{HANDSHAKE_TIMEOUT, Protocol, Tls},
 };
+pub(crate) use deferral::Deferral;
 use race::RaceState;
 
 /// The most inbound handshakes in progress, for TCP and for QUIC each. A new one replaces the oldest.
 const MAX_INBOUND_HANDSHAKES: usize = 256;
 /// With more QUIC handshakes in progress, a client must first prove that it receives at its address.
 const MAX_UNVALIDATED_HANDSHAKES: usize = 64;
-/// On a thin link, one handshake takes seconds. A deferred one starts only if the preferred hub has failed to connect for this
-/// long after the link has returned, and for up to this much longer, which separates it from the other deferred ones.
-const DEFERRAL_DELAY: Duration = Duration::from_secs(12);
-/// A peer with a shorter round trip is not behind that link.
-const MIN_DEFERRED_ROUND_TRIP: Duration = Duration::from_millis(30);
 /// The pause between attempts to open the UDP port.
 const BIND_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// The pause after a failed `accept`, which usually means that no file descriptor is free.
@@ -74,6 +71,8 @@ pub(crate) struct Connector {
     pub counters: Arc<ByteCounters>,
     /// Takes each connection that is not the result of a dial, with its address if it is outbound.
     pub report_connection: Reporter<(Established, Option<Address>)>,
+    /// Takes each answer of a hub whose round trip suggests a thin link.
+    pub report_late_answer: Reporter<()>,
     pub enrolment_requests: mpsc::Sender<EnrolmentRequest>,
 }
 
@@ -160,7 +159,7 @@ impl Connector {
             tries_quic: false,
             is_uplink_down: false,
             is_thin: false,
-            defers_handshake: false,
+            deferral: None,
         };
         if let Ok(established) = self.dial(&address, options).await {
             (self.report_connection)((established, Some(address)));
@@ -194,16 +193,11 @@ impl Connector {
     pub async fn dial(&self, address: &Address, options: DialOptions) -> io::Result<Established> {
         // The state of a handshake is large, and most dials in flight never reach it, so it is boxed.
         let handshake = async {
-            if options.defers_handshake {
-                let socket = self.connect_socket(address, options.is_urgent).await?;
-                if socket.query_round_trip() < Some(MIN_DEFERRED_ROUND_TRIP) && !options.tries_quic
-                {
-                    return Ok(Box::pin(self.tls.connect(socket)).await?.into());
-                }
-                let is_remote = socket.query_round_trip() >= Some(MIN_DEFERRED_ROUND_TRIP);
-                drop(socket);
-                sleep(DEFERRAL_DELAY.mul_f64(1.0 + rand::random::<f64>()) * u32::from(is_remote))
-                    .await;
+            if let Some(deferral) = options.deferral
+                && let Some(socket) =
+                    Box::pin(self.defer_handshake(address, options, deferral)).await?
+            {
+                return Ok(Box::pin(self.tls.connect(socket)).await?.into());
             }
             if options.tries_quic && options.is_thin {
                 return Box::pin(self.dial_over_thin_link(address)).await;
@@ -225,8 +219,7 @@ pub(crate) struct DialOptions {
     pub is_uplink_down: bool,
     /// Whether the site's last uplink was thin.
     pub is_thin: bool,
-    /// Whether the handshake with a remote peer waits for [`DEFERRAL_DELAY`] after its first answer.
-    pub defers_handshake: bool,
+    pub deferral: Option<Deferral>,
 }
 
 /// The dials in flight.

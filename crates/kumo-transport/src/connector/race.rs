@@ -16,10 +16,10 @@ use tokio::{
     time::{Instant, MissedTickBehavior, interval, sleep, sleep_until, timeout},
 };
 
-use super::{Connector, DialOptions};
+use super::{Connector, DialOptions, deferral::Reservation};
 use crate::{
     carrier::{Established, MIN_LONG_ROUND_TRIP},
-    quic::probe_hub,
+    quic::{HandshakeMode, probe_hub},
     resolver::resolve_address,
     tls::HANDSHAKE_TIMEOUT,
 };
@@ -27,7 +27,7 @@ use crate::{
 /// How long after TCP the first QUIC handshake starts. A path with a shorter round trip runs on TCP.
 const QUIC_DELAY: Duration = Duration::from_millis(40);
 /// The timeout of a UDP probe, and of a QUIC handshake that starts before the hub has answered.
-const EARLY_TIMEOUT: Duration = Duration::from_secs(4);
+pub(super) const EARLY_TIMEOUT: Duration = Duration::from_secs(4);
 /// The time between the UDP probes of an urgent dial, and of another.
 const PROBE_INTERVALS: (Duration, Duration) = (Duration::from_millis(450), Duration::from_secs(10));
 /// How long a finished TCP connection waits for a QUIC handshake, besides two round trips.
@@ -38,8 +38,14 @@ const MAX_QUIC_HANDSHAKES: usize = 2;
 
 /// The time between the repeated handshakes of all dials together.
 const REPEAT_INTERVAL: Duration = Duration::from_millis(450);
-/// The timeout of one of them, which ends it before its first retransmission. A longer path relies on the probes.
-const REPEAT_TIMEOUT: Duration = Duration::from_millis(1_400);
+/// The time from the start of a dial to its first one. The early handshake has then repeated nothing yet.
+const REPEAT_DELAY: Duration = Duration::from_millis(1_400);
+/// The timeout of one of them, which ends it before its first retransmission. On a thin link the first one that passes
+/// must finish, because the later ones fill the queue.
+const REPEAT_TIMEOUT: Duration = Duration::from_millis(3_800);
+
+/// A SYN with this round trip has waited behind a handshake's packet on a thin link.
+const MIN_LATE_ROUND_TRIP: Duration = Duration::from_millis(1_450);
 
 /// What the dials of one node share.
 pub(crate) struct RaceState {
@@ -48,6 +54,7 @@ pub(crate) struct RaceState {
     next_repeat_at: Mutex<Instant>,
     /// Other handshakes would delay the first bytes of a new link, so they wait until its hub can have reported a route.
     paused_until: watch::Sender<Instant>,
+    pub reservation: Reservation,
 }
 
 /// What is known about UDP on this node's uplink.
@@ -67,6 +74,7 @@ impl Default for RaceState {
             udp: Mutex::new(UdpState::Unknown),
             next_repeat_at: Mutex::new(Instant::now()),
             paused_until: watch::Sender::new(Instant::now()),
+            reservation: Reservation::default(),
         }
     }
 }
@@ -85,6 +93,9 @@ impl Connector {
         let (answered, answer) = oneshot::channel();
         let tcp = async {
             let socket = self.connect_socket(address, is_urgent).await?;
+            if socket.query_round_trip() >= Some(MIN_LATE_ROUND_TRIP) {
+                (self.report_late_answer)(());
+            }
             answered
                 .send((socket.remote_address, socket.query_round_trip()))
                 .ok();
@@ -146,7 +157,8 @@ impl Connector {
             socket = tcp => return Ok(Box::pin(self.tls.connect(socket?)).await?.into()),
         };
         let mut quic = self.quic.clone();
-        quic.is_thin = true;
+        quic.handshake = HandshakeMode::Thin;
+        self.race.reservation.extend();
         match timeout(
             3 * EARLY_TIMEOUT,
             Box::pin(quic.connect(remote, self.source_ip)),
@@ -207,22 +219,36 @@ impl Connector {
 
     /// Starts one handshake after another, unless the early one finishes, until a hub has answered a probe.
     async fn repeat_quic(&self, address: &Address) -> Option<Established> {
-        sleep(REPEAT_TIMEOUT).await;
+        sleep(REPEAT_DELAY).await;
         let remote = *resolve_address(address).await.ok()?.first()?;
+        let mut connector = self.clone();
+        connector.quic.handshake = HandshakeMode::Unrepeated;
+        let (mut handshakes, mut start_time) = (JoinSet::new(), Some(self.reserve_repeat_time()));
         loop {
-            let start_time = {
-                let mut next_time = self.race.next_repeat_at.lock();
-                *next_time = Instant::now().max(*next_time) + REPEAT_INTERVAL;
-                *next_time - REPEAT_INTERVAL
-            };
-            sleep_until(start_time).await;
-            if matches!(*self.race.udp.lock(), UdpState::Answered(time) if time > Instant::now()) {
-                return None;
-            }
-            if let Ok(result) = timeout(REPEAT_TIMEOUT, self.connect_quic(remote)).await {
-                return result;
+            tokio::select! {
+                biased;
+                Some(result) = handshakes.join_next() => {
+                    if let Ok(Ok(result)) = result {
+                        return result;
+                    }
+                }
+                () = sleep_until(start_time.unwrap_or_else(Instant::now)), if start_time.is_some() => {
+                    let is_answered = matches!(*self.race.udp.lock(), UdpState::Answered(time) if time > Instant::now());
+                    start_time = (!is_answered).then(|| self.reserve_repeat_time());
+                    if !is_answered {
+                        let connector = connector.clone();
+                        handshakes.spawn(timeout(REPEAT_TIMEOUT, async move { connector.connect_quic(remote).await }));
+                    }
+                }
+                else => return None,
             }
         }
+    }
+
+    fn reserve_repeat_time(&self) -> Instant {
+        let mut next_time = self.race.next_repeat_at.lock();
+        *next_time = Instant::now().max(*next_time) + REPEAT_INTERVAL;
+        *next_time - REPEAT_INTERVAL
     }
 
     async fn try_quic(&self, remote: SocketAddr) -> Option<Established> {
@@ -250,7 +276,7 @@ impl Connector {
     }
 
     /// Returns the round trip of the first probe that the hub at `remote` answers.
-    async fn wait_for_udp(&self, remote: SocketAddr, is_urgent: bool) -> Duration {
+    pub(super) async fn wait_for_udp(&self, remote: SocketAddr, is_urgent: bool) -> Duration {
         let mut timer = interval(if is_urgent {
             PROBE_INTERVALS.0
         } else {

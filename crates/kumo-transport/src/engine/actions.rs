@@ -10,7 +10,6 @@ use crate::{
     DialFailure, Event, LinkInfo,
     carrier::Established,
     connection::{Channel, Command},
-    connector::DialOptions,
     resolver::prefetch_address,
 };
 
@@ -64,18 +63,7 @@ impl Engine {
 
     /// Replaces any dial to `address` that is in flight.
     pub(super) fn start_dial(&mut self, address: Address, is_urgent: bool) {
-        let tries_quic = self.may_use_quic(&address);
-        let is_last_hub = self.uplinks.is_thin_uplink_hub(&address);
-        let options = DialOptions {
-            is_urgent: match is_last_hub {
-                Some(is_last_hub) if self.topology.is_remote_hub(&address) => is_last_hub,
-                _ => is_urgent,
-            },
-            tries_quic,
-            is_uplink_down: self.topology.is_uplink_down(),
-            is_thin: is_last_hub.is_some(),
-            defers_handshake: is_last_hub == Some(false),
-        };
+        let options = self.select_dial_options(&address, is_urgent);
         self.dials.start(&self.connector, address, options);
     }
 
@@ -118,15 +106,8 @@ impl Engine {
             .lock()
             .insert(link, (info, round_trip_micros));
         self.refresh_link(link);
-        let site = self.topology.get_peer_site(link);
-        for (other, state) in &self.links {
-            if kind == LinkKind::Downstream
-                && state.is_quic
-                && *other != link
-                && self.topology.get_peer_site(*other) == site
-            {
-                self.send_command(*other, Command::EndOutageAllowance);
-            }
+        if kind == LinkKind::Downstream {
+            self.end_outage_allowances(link);
         }
     }
 
@@ -142,7 +123,7 @@ impl Engine {
             && let Some(address) = &state.dialed
             && self.may_use_quic(address)
             // A second handshake would take much of a short contact.
-            && self.uplinks.is_thin_uplink_hub(address).is_none()
+            && !self.uplink_history.get_constraints().is_thin
         {
             tokio::spawn(
                 self.connector

@@ -6,13 +6,14 @@ use std::{
 };
 
 use kumo_log::PublicKey;
-use kumo_sync::topology::{Address, LinkId, LinkKind};
+use kumo_sync::topology::{Address, Group, LinkId, LinkKind};
 use tokio::sync::mpsc;
 
 use super::{Engine, Link, subflows::Owner};
 use crate::{
     carrier::Established,
     connection::{Command, Connection, Settings},
+    multipath::message::Constraints,
     tls::Protocol,
 };
 
@@ -58,7 +59,7 @@ impl Engine {
             is_overdue: false,
             is_thin: false,
             is_fast: session.handshake_time < MAX_FAST_HANDSHAKE_TIME,
-            announced_thinness: false,
+            constraints: None,
             opened_at: self.get_time(),
             local_ip: session.local_ip,
             remote_address: session.remote_address,
@@ -101,8 +102,14 @@ impl Engine {
             && state.is_quic
             && state.is_outbound
         {
-            self.quic_backoff
-                .record_link_end(self.get_time(), state.opened_at, state.is_overdue);
+            // If no other hub answers either, the uplink has failed, and not only QUIC.
+            let is_other_hub = |address: &Address| {
+                self.topology.is_remote_hub(address) && state.dialed.as_ref() != Some(address)
+            };
+            let is_outage = self.topology.group() != Group::Majority
+                && self.dials.list_addresses().iter().any(is_other_hub);
+            let has_failed = state.is_overdue && !is_outage;
+            (self.quic_backoff).record_link_end(self.get_time(), state.opened_at, has_failed);
         }
     }
 
@@ -145,6 +152,10 @@ impl Engine {
             is_on_hub: self.is_confirmer(),
             is_to_hub,
             is_to_relay: kind == Some(LinkKind::Upstream) && !members.confirmers.contains(&peer),
+            is_persistent: (is_to_hub || self.is_confirmer())
+                && (self.links.get(&link))
+                    .and_then(|state| state.constraints)
+                    .is_some_and(Constraints::is_constrained),
             reports_load: kind.is_some()
                 && (self.is_confirmer() || members.confirmers.contains(&peer)),
             is_unknown_key: !is_outbound && !members.members.contains(&peer),

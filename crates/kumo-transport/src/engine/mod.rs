@@ -1,6 +1,7 @@
 //! The task that joins the topology, the connections and the transport's user.
 
 mod actions;
+mod constraints;
 mod hub_rate;
 mod keys;
 mod links;
@@ -42,7 +43,7 @@ use crate::{
     gossip::Gossip,
     is_hub_site,
     listener::InterfaceChange,
-    multipath::message::SubflowKey,
+    multipath::message::{Constraints, SubflowKey},
     resolver::SavedNames,
     resume::{NonMemberMessages, PartialMessages},
     socket::is_assigned,
@@ -78,6 +79,8 @@ pub(crate) enum Input {
     SubflowDialed(LinkId, io::Result<Established>),
     /// A round trip to a hub, with the link of the relay that has asked for it.
     HubProbed(Option<LinkId>, Duration),
+    /// A hub has answered a dial after the round trip of a thin link with a queue.
+    LateAnswer,
     Discovered(Address, SiteId),
     InterfaceChanged(InterfaceChange),
     Report(LinkId, Report),
@@ -106,8 +109,8 @@ struct Link {
     is_thin: bool,
     /// Whether it has delivered more than a thin link can, or its handshake was short.
     is_fast: bool,
-    /// What the peer was told in [`UplinkMessage::Thinness`](crate::multipath::message::UplinkMessage::Thinness).
-    announced_thinness: bool,
+    /// What a relay has last announced on this link, whichever end it is.
+    constraints: Option<Constraints>,
     opened_at: Duration,
     local_ip: Option<IpAddr>,
     remote_address: SocketAddr,
@@ -150,6 +153,7 @@ pub(crate) struct Engine {
     links: BTreeMap<LinkId, Link>,
     subflows: SubflowConnections,
     uplinks: Uplinks,
+    uplink_history: constraints::UplinkHistory,
     hub_rate: hub_rate::HubRate,
     next_link: LinkId,
     /// The IP in this node's address, if it is taken from its connections.
@@ -213,6 +217,7 @@ impl Engine {
             links: BTreeMap::new(),
             subflows: SubflowConnections::default(),
             uplinks: Uplinks::default(),
+            uplink_history: constraints::UplinkHistory::load(config.address_file.as_deref()),
             hub_rate: hub_rate::HubRate::default(),
             next_link: LinkId(0),
             detected_ip: None,
@@ -335,6 +340,7 @@ impl Engine {
                 self.handle_hub_probed(requester, round_trip)
             }
             Input::SetHubBehind(link) => self.topology.set_hub_behind(self.get_time(), link),
+            Input::LateAnswer => self.handle_late_answer(),
             Input::SetLinkStalled(link, is_stalled) => {
                 self.topology.set_link_stalled(link, is_stalled)
             }

@@ -21,11 +21,11 @@ pub(super) struct QuicBackoff {
 }
 
 impl QuicBackoff {
-    /// Records the end of an outbound QUIC link. `is_overdue` says whether its peer had stopped answering.
-    pub fn record_link_end(&mut self, now: Duration, opened_at: Duration, is_overdue: bool) {
+    /// Records the end of an outbound QUIC link. `has_failed` says whether its peer had stopped answering.
+    pub fn record_link_end(&mut self, now: Duration, opened_at: Duration, has_failed: bool) {
         if now >= opened_at + MIN_WORKING_LIFETIME {
             (self.failure_count, self.paused_until) = (0, Duration::ZERO);
-        } else if is_overdue {
+        } else if has_failed {
             self.failure_count += 1;
             if let Some(count) = self.failure_count.checked_sub(MIN_FAILURE_COUNT) {
                 self.paused_until = now + PAUSE_DURATION.compute_delay(count);

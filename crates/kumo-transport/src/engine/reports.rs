@@ -36,6 +36,9 @@ impl Engine {
                     (self.uplinks.planner).record_loads(now, duration, &loads);
                 } else if self.is_confirmer() && self.is_remote_link(link) {
                     self.hub_rate.meter.record_loads(now, &loads);
+                } else if self.uplink_history.get_constraints().is_constrained() {
+                    // The contact may have become long enough for the planner.
+                    self.uplinks.is_outdated = true;
                 }
             }
             Report::Thinness(is_thin) => {
@@ -168,6 +171,7 @@ impl Engine {
         self.topology.set_responsiveness(link, responsiveness);
         if let Some(state) = self.links.get_mut(&link) {
             state.is_overdue = responsiveness != Responsiveness::Responsive;
+            self.uplinks.is_outdated = true;
         }
         let is_silent = responsiveness == Responsiveness::Silent;
         if let Some(state) = self.links.get_mut(&link)

@@ -60,7 +60,7 @@ impl Engine {
             tries_quic: matches!(owner, Owner::Relay(..)) && self.may_use_quic(&address),
             is_uplink_down: false,
             is_thin: false,
-            defers_handshake: false,
+            deferral: None,
         };
         let (connection, inputs) = (self.allocate_link_id(), self.inputs.clone());
         let connector = self.connector.create_subflow_connector();

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kumo_log::{DecodeError, PublicKey, codec};
-use kumo_sync::topology::{Address, LinkId, LinkKind};
+use kumo_sync::topology::{LinkId, LinkKind};
 
 use super::{Engine, Input, Link, subflows::Owner};
 use crate::{
@@ -25,19 +25,12 @@ pub(super) struct Uplinks {
     pub is_outdated: bool,
     /// Whether this node's uplink has a budget. It then carries no probes and no subflows.
     pub is_metered: bool,
-    /// Set if the site's last uplink was thin, with its hub if it was this node's.
-    thin_uplink: Option<Option<Address>>,
     /// The device that was last asked to become the relay.
     successor: Option<PublicKey>,
     probe_task: Option<TaskGuard>,
 }
 
 impl Uplinks {
-    /// After a thin uplink, whether `address` is its hub. Any other dial then leaves the first seconds of a contact to that one.
-    pub fn is_thin_uplink_hub(&self, address: &Address) -> Option<bool> {
-        (self.thin_uplink.as_ref()).map(|hub| hub.as_ref() == Some(address))
-    }
-
     pub fn get_carrier(&self, link: LinkId, id: SubflowId) -> Option<Carrier> {
         (self.planner.get_carrier(id)).filter(|_| self.link == Some(link))
     }
@@ -46,8 +39,8 @@ impl Uplinks {
 impl Engine {
     pub(super) fn update_uplinks(&mut self, now: Duration) {
         if std::mem::take(&mut self.uplinks.is_outdated) {
+            self.update_constraints(now);
             self.describe_links(now);
-            self.update_thinness();
         }
         while let Some(action) = self.uplinks.planner.poll_action(now) {
             tracing::debug!(?action, "uplink planner");
@@ -55,42 +48,15 @@ impl Engine {
         }
     }
 
-    fn set_thin_uplink(&mut self, thin_uplink: Option<Option<Address>>) {
-        if std::mem::replace(&mut self.uplinks.thin_uplink, thin_uplink).is_none()
-            && self.uplinks.thin_uplink.is_some()
-        {
-            for address in self.dials.list_addresses() {
-                self.start_dial(address, false);
-            }
-        }
-    }
-
-    fn update_thinness(&mut self) {
-        // On a thin link, other handshakes can delay the hub's first status for longer than a contact lasts.
-        let is_uplink =
-            |state: &&Link| state.kind == Some(LinkKind::Upstream) && state.settings.is_to_hub;
-        let Some(state) = self.links.values().find(is_uplink) else {
-            return;
-        };
-        // A link that has carried little does not show that the uplink has become faster.
-        let is_thin = state.is_thin || (self.uplinks.thin_uplink.is_some() && !state.is_fast);
-        self.set_thin_uplink(is_thin.then(|| state.dialed.clone()));
-        let links = self.links.keys().copied();
-        for link in
-            Vec::from_iter(links.filter(|link| self.is_site_link(*link, LinkKind::Downstream)))
-        {
-            if let Some(state) = self.links.get_mut(&link)
-                && std::mem::replace(&mut state.announced_thinness, is_thin) != is_thin
-            {
-                self.send_uplink_message(link, &UplinkMessage::Thinness { is_thin });
-            }
-        }
-    }
-
     fn describe_links(&mut self, now: Duration) {
         let uplink = self.topology.find_hub_uplink().filter(|link| {
             let state = self.links.get(link);
-            !self.uplinks.is_metered && state.is_some_and(|state| state.subflow_key.is_some())
+            // The outages of a persistent connection would count as saturation, and a subflow's handshake takes much of a contact.
+            let is_measurable = |state: &Link| {
+                let has_outages = state.is_silent || self.uplink_history.expects_outage(now);
+                state.subflow_key.is_some() && !(has_outages && state.settings.is_persistent)
+            };
+            !self.uplinks.is_metered && state.is_some_and(is_measurable)
         });
         if uplink != self.uplinks.link {
             let description = uplink.map(|link| Uplink {
@@ -117,7 +83,7 @@ impl Engine {
     }
 
     /// Whether `link` has `kind`, and leads to a member of this site whose release has subflows.
-    fn is_site_link(&self, link: LinkId, kind: LinkKind) -> bool {
+    pub(super) fn is_site_link(&self, link: LinkId, kind: LinkKind) -> bool {
         self.links
             .get(&link)
             .is_some_and(|state| state.kind == Some(kind) && state.subflow_key.is_some())
@@ -308,11 +274,8 @@ impl Engine {
             // A budget delays the view more than any hub does, and a move costs a handshake.
             UplinkMessage::HubRate { .. } if self.uplinks.is_metered => {}
             UplinkMessage::HubRate { rate } => self.topology.set_hub_rate(now, link, rate),
-            UplinkMessage::Thinness { is_thin } if self.is_site_link(link, LinkKind::Upstream) => {
-                self.set_thin_uplink(is_thin.then_some(None));
-            }
+            UplinkMessage::Constraints(constraints) => self.handle_constraints(link, constraints),
             UplinkMessage::Probe { .. }
-            | UplinkMessage::Thinness { .. }
             | UplinkMessage::Opened { .. }
             | UplinkMessage::TakeOver { .. }
             | UplinkMessage::TakingOver => {}

@@ -42,8 +42,22 @@ pub(crate) enum UplinkMessage {
     TakingOver,
     /// From a hub: the bytes per second of its own uplink, while that is slow.
     HubRate { rate: Option<u32> },
-    /// From a relay: whether its last uplink was thin, so that handshakes would take much of a short contact.
-    Thinness { is_thin: bool },
+    /// From a relay, to its devices and its hub.
+    Constraints(Constraints),
+}
+
+/// Why handshakes would take much of the time for which a site's uplink works.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Constraints {
+    /// Whether the uplink carries less than 80 kbit/s.
+    pub is_thin: bool,
+    pub has_short_contacts: bool,
+}
+
+impl Constraints {
+    pub fn is_constrained(self) -> bool {
+        self.is_thin || self.has_short_contacts
+    }
 }
 
 /// The first message of a subflow's connection.

@@ -77,8 +77,17 @@ pub(crate) struct Quic {
     strict_server: ServerConfig,
     outdated_handshakes: OutdatedHandshakes,
     counters: Arc<ByteCounters>,
-    /// Whether outbound connections are expected to be on a thin link.
-    pub is_thin: bool,
+    pub handshake: HandshakeMode,
+}
+
+/// The settings of an outbound connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum HandshakeMode {
+    Default,
+    /// The first packet is repeated only after three times [`THIN_INITIAL_ROUND_TRIP`].
+    Unrepeated,
+    /// Like `Unrepeated`, and neither end probes for larger packets.
+    Thin,
 }
 
 impl Quic {
@@ -106,7 +115,7 @@ impl Quic {
             strict_server,
             outdated_handshakes: tls.outdated_handshakes.clone(),
             counters,
-            is_thin: false,
+            handshake: HandshakeMode::Default,
         }
     }
 
@@ -116,6 +125,9 @@ impl Quic {
         if side.is_client() {
             // With a shared key, a packet that is sent to another of this node's endpoints would reset its connection.
             config.reset_key(create_reset_key(rand::random()));
+        }
+        if self.handshake == HandshakeMode::Thin {
+            (config.max_udp_payload_size(rate::PACKET_BYTES as u16)).map_err(io::Error::other)?;
         }
         let runtime = Arc::new(TokioRuntime);
         Endpoint::new_with_abstract_socket(config, server, socket, runtime)
@@ -146,7 +158,7 @@ impl Quic {
         remote: SocketAddr,
     ) -> io::Result<QuicSession> {
         let (path, mut config) = (SharedPath::new(), self.client.clone());
-        config.transport_config(create_transport_config(&path, self.is_thin));
+        config.transport_config(create_transport_config(&path, self.handshake));
         // An IP address as the name makes rustls omit the server name extension.
         let connecting = endpoint.connect_with(config, remote, "0.0.0.0");
         finish_handshake(connecting.map_err(io::Error::other)?, Some(local_ip), path).await
@@ -158,7 +170,7 @@ impl Quic {
             false => &self.server,
         };
         let (path, mut config) = (SharedPath::new(), server.clone());
-        config.transport_config(create_transport_config(&path, false));
+        config.transport_config(create_transport_config(&path, HandshakeMode::Default));
         let local_ip = incoming.local_ip();
         let session =
             finish_handshake(incoming.accept_with(Arc::new(config))?, local_ip, path).await?;
@@ -195,7 +207,7 @@ fn create_reset_key(secret: [u8; 32]) -> Arc<hmac::Key> {
     Arc::new(hmac::Key::new(hmac::HMAC_SHA256, &secret))
 }
 
-fn create_transport_config(path: &SharedPath, is_thin: bool) -> Arc<TransportConfig> {
+fn create_transport_config(path: &SharedPath, mode: HandshakeMode) -> Arc<TransportConfig> {
     let mut acknowledgments = AckFrequencyConfig::default();
     acknowledgments
         .ack_eliciting_threshold(ACKNOWLEDGMENT_THRESHOLD.0.into())
@@ -213,12 +225,11 @@ fn create_transport_config(path: &SharedPath, is_thin: bool) -> Arc<TransportCon
         .max_idle_timeout(None)
         .stream_receive_window(rate::MAX_WINDOW_BYTES.into())
         .receive_window(streams::UNKNOWN_KEY_WINDOW_BYTES.into())
-        .initial_rtt(if is_thin {
-            THIN_INITIAL_ROUND_TRIP
-        } else {
-            INITIAL_ROUND_TRIP
+        .initial_rtt(match mode {
+            HandshakeMode::Default => INITIAL_ROUND_TRIP,
+            HandshakeMode::Unrepeated | HandshakeMode::Thin => THIN_INITIAL_ROUND_TRIP,
         })
-        .mtu_discovery_config((!is_thin).then_some(discovery))
+        .mtu_discovery_config((mode != HandshakeMode::Thin).then_some(discovery))
         .ack_frequency_config(Some(acknowledgments))
         // noq-proto 1.7 limits each datagram of a batch to the size of the first. After a small
         // loss probe, it panics on a frame that does not fit into the second.

@@ -30,6 +30,8 @@ pub(super) struct PathState {
     /// When an acknowledgment or a datagram last arrived.
     pub last_heard_at: Instant,
     pub last_acknowledged_at: Instant,
+    /// Since when no probes are sent on a timer, unless `last_heard_at` is later.
+    pub suspended_at: Option<Instant>,
     pub black_hole: BlackHoleDetector,
     /// Decaying counts of the sent packets, and of the runs of lost ones. An outage is one run.
     loss_counts: (f64, f64),
@@ -114,7 +116,8 @@ impl PathState {
         }
         let interval = 4.0 * PACKET_BYTES / self.controller.get_delivery_rate();
         let time = self.last_probe.sent_at + interval.clamp(PROBE_INTERVAL.0, PROBE_INTERVAL.1);
-        (self.is_transferring()).then(|| self.started_at + Duration::from_secs_f64(time))
+        (self.is_transferring() && self.suspended_at < Some(self.last_heard_at))
+            .then(|| self.started_at + Duration::from_secs_f64(time))
     }
 
     /// Returns the sequence number of a new probe, which the caller must send at once.
@@ -196,6 +199,7 @@ impl SharedPath {
             controller: RateController::default(),
             last_heard_at: Instant::now(),
             last_acknowledged_at: Instant::now(),
+            suspended_at: None,
             black_hole: BlackHoleDetector::default(),
             loss_counts: INITIAL_LOSS_COUNTS,
             last_lost_packet: 0,

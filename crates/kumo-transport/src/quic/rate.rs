@@ -16,6 +16,11 @@ pub(crate) const MAX_THIN_RATE: f64 = 10e3;
 const THIN_ROUND_TRIPS: (f64, f64) = (1.45, 0.3);
 /// The first and the smallest window of such a path. The usual first one takes 26 s at 10 kbit/s.
 const THIN_WINDOW_BYTES: f64 = 3.5 * PACKET_BYTES;
+/// A sparse path has one or two packets in flight, and a report every few seconds.
+const MAX_SPARSE_RATE: f64 = 3e3;
+/// The range of the gain on such a path, and its gain during startup. A wider one overflows the queue, and then idles the link.
+const SPARSE_GAINS: (f64, f64) = (0.9, 1.3);
+const SPARSE_STARTUP_GAIN: f64 = 1.4;
 pub(super) const MAX_WINDOW_BYTES: u32 = 12 << 20;
 /// Startup can lose every other packet of a window, and noq closes a stream that has 1,024 gaps.
 const MAX_STARTUP_WINDOW_BYTES: f64 = 1_900.0 * PACKET_BYTES;
@@ -182,10 +187,18 @@ impl RateController {
         (self.competitive_window / round_trip).min(COMPETITIVE_SHARE * self.peak_rate)
     }
 
+    /// The rate of a sparse path during startup, from the time that a full packet takes longer than a small one.
+    fn estimate_sparse_rate(&self) -> Option<f64> {
+        let transmission_time = self.full_packet_round_trip? - self.get_round_trip();
+        let rate = (PACKET_BYTES / transmission_time).max(self.delivery_rate);
+        (transmission_time > 0.0 && rate < MAX_SPARSE_RATE).then_some(rate.max(MIN_RATE))
+    }
+
     pub fn compute_pacing_rate(&self) -> f64 {
         let rate = self.get_delivery_rate();
         match self.gain {
             Some(gain) => (gain * rate).max(self.compute_competitive_rate()),
+            None if let Some(rate) = self.estimate_sparse_rate() => SPARSE_STARTUP_GAIN * rate,
             None if self.lossy_round_count > 0 => 1.5 * rate,
             None => {
                 STARTUP_GAIN * rate.max(2.0 * self.get_initial_window() / self.get_round_trip())
@@ -454,7 +467,11 @@ impl RateController {
             true => -round_trip / 32.0,
             false => self.compute_allowed_delay(),
         };
-        (1.0 + (target - predicted_delay) / (round_trip / 2.0)).clamp(0.5, 3.0)
+        let (min_gain, max_gain) = match self.delivery_rate < MAX_SPARSE_RATE {
+            true => SPARSE_GAINS,
+            false => (0.5, 3.0),
+        };
+        (1.0 + (target - predicted_delay) / (round_trip / 2.0)).clamp(min_gain, max_gain)
     }
 }
 

@@ -148,6 +148,11 @@ impl QuicStreams {
         datagram::send_probe(&self.connection, &self.path);
     }
 
+    /// Sends no probes on a timer until the peer is heard again.
+    pub fn suspend_probes(&self) {
+        self.path.state.lock().suspended_at = Some(Instant::now());
+    }
+
     /// Limits the bytes that the peer may send ahead of this end's reads.
     pub fn set_receive_window(&mut self, is_unknown_key: bool) {
         let window = match is_unknown_key {

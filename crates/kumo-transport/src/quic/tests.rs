@@ -3,6 +3,7 @@
 mod ack_delay;
 mod loss_probes;
 mod measured_rate;
+mod short_contacts;
 
 use bytes::Bytes;
 use kumo_log::DatabaseId;
@@ -30,6 +31,7 @@ const MESSAGE_BYTES: usize = 50_000;
 struct End {
     commands: mpsc::UnboundedSender<Command>,
     reports: mpsc::UnboundedReceiver<Report>,
+    settings: Settings,
 }
 
 impl End {
@@ -43,6 +45,7 @@ impl End {
             is_mesh: false,
             is_to_hub,
             is_to_relay: false,
+            is_persistent: false,
             reports_load: false,
             is_on_hub: false,
             is_unknown_key: false,
@@ -62,7 +65,11 @@ impl End {
             Arc::default(),
         );
         tokio::spawn(connection.run(receiver));
-        Self { commands, reports }
+        Self {
+            commands,
+            reports,
+            settings,
+        }
     }
 
     fn send_message(&self, channel: Channel, message: impl Into<Bytes>) {
