@@ -77,3 +77,15 @@ time, partly beside a merge benchmark. One run before, and three after. Seconds,
 A wiped hub votes once it has the history, but reconciles counts only once it also has the old outcomes. At 64 million entries that took about 6 minutes,
 and no other hub reconciles while it leads. Such a hub now stands for election 750 ms later, so it wins only if no complete hub can. Letting a follower reconcile instead would need
 the hubs to agree on which one. The test is `confirmer_that_stands_last_leads_only_if_no_other_can`. It covers the election, and not the detection of missing outcomes.
+
+## A lost leader while all disks are slow
+
+With 2 s per fsync on every hub and a lost leader, writes had waited up to 55 s. One group commit is up to three fsyncs, and a promise also waits for the running one, so it took
+up to 12 s. A candidate gave up after 1.5 s. Each new ballot needed another sync, and only the doubling timeout ended that.
+
+| Option | Result |
+| --- | --- |
+| Scale the timeouts by the node's own sync time | Not built. The hub with the worst disk would hold its candidacy longest. |
+| **A follower reports a promise that waits for its disk** | Chosen. The message existed for large promises. Once a quorum has promised, a candidate whose own disk hangs still gives way. |
+
+W17RESULTS

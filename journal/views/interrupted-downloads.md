@@ -37,3 +37,13 @@ unless the node has no usable view. Such a disk is too small for both, and local
 The leader resigned only after it had refused a peer's batch. With downloads paused it requested none, so it refused none, and
 stayed in office. It now fails every proposal while its probe finds the disk full, unless it is the only confirmer. Resigning only
 when idle was rejected, because under load a leader is never idle. The cost: if every hub has less than 1 MiB free, none leads.
+
+## A partial chunk after a restart
+
+A row stream continued within a chunk after a lost link, but only from memory. A new device that restarted after every 350 kB had no view of 750 kB after 2.1 MB.
+
+| Option | Result |
+| --- | --- |
+| Smaller chunks | Not built. Their boundaries are part of every certified snapshot. |
+| Store the encoded pieces | Not built. A later process would have to decode the stream from its start, for the model. |
+| **Store the decoded rows of the incomplete chunk** | Chosen. The same device had its view after 874 kB. A chunk has up to 16 pieces, so rewriting the file is cheap, and one that arrives within 2 s is never written. |

@@ -86,10 +86,6 @@ impl Connector {
     ) -> io::Result<Option<Socket>> {
         loop {
             let round_trip = match self.wait_for_answer(address, options, deferral).await? {
-                // Behind a proxy, the usual race may still find QUIC.
-                Answer::Local(_) if options.tries_quic && !deferral.is_exclusive => {
-                    return Ok(None);
-                }
                 Answer::Local(socket) => return Ok(Some(socket)),
                 Answer::Remote(round_trip) if round_trip < MIN_DEFERRED_ROUND_TRIP => {
                     return Ok(None);
@@ -118,12 +114,12 @@ impl Connector {
             let remote = *resolve_address(address).await.ok()?.first()?;
             Some(self.wait_for_udp(remote, false).await)
         };
-        let socket = self.connect_socket(address, false).await?;
+        let socket = self.connect_socket(address, options.is_urgent).await?;
         let round_trip = socket.query_round_trip().unwrap_or_default();
         if round_trip >= MIN_DEFERRED_ROUND_TRIP {
             return Ok(Answer::Remote(round_trip));
         }
-        if !options.tries_quic || !deferral.is_exclusive {
+        if !options.tries_quic {
             return Ok(Answer::Local(socket));
         }
         // Behind a proxy, only UDP shows when the uplink works.

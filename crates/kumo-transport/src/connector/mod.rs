@@ -157,6 +157,7 @@ impl Connector {
         let options = DialOptions {
             is_urgent: false,
             tries_quic: false,
+            starts_quic_early: true,
             is_uplink_down: false,
             is_thin: false,
             deferral: None,
@@ -216,6 +217,8 @@ impl Connector {
 pub(crate) struct DialOptions {
     pub is_urgent: bool,
     pub tries_quic: bool,
+    /// Whether an urgent dial sends QUIC's large first packet before the hub has answered. A device that searches for its relay does not.
+    pub starts_quic_early: bool,
     pub is_uplink_down: bool,
     /// Whether the site's last uplink was thin.
     pub is_thin: bool,

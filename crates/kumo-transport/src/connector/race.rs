@@ -86,6 +86,7 @@ impl Connector {
         address: &Address,
         DialOptions {
             is_urgent,
+            starts_quic_early,
             is_uplink_down,
             ..
         }: DialOptions,
@@ -103,7 +104,7 @@ impl Connector {
         };
         let mut quic = pin!(async {
             let established = tokio::select! {
-                Some(early) = self.try_quic_early(address), if is_urgent => early,
+                Some(early) = self.try_quic_early(address), if is_urgent && starts_quic_early => early,
                 Some(late) = self.try_quic_after(answer, is_urgent) => late,
                 Some(repeated) = self.repeat_quic(address), if is_urgent && is_uplink_down => repeated,
                 else => pending().await,

@@ -251,21 +251,24 @@ impl Engine {
         let last_hub = hub.as_ref().or(self.topology.get_preferred_hub());
         let is_first_choice = self.connector.race.reservation.is_promoted(address)
             || (is_relay && last_hub == Some(address) && !has_suspended_link);
-        let delay = match constraints.is_constrained() {
-            _ if self.is_confirmer() => None,
-            false => {
-                (is_hub && !is_relay && !self.topology.has_hub_route()).then_some(Duration::ZERO)
-            }
+        let is_constrained = constraints.is_constrained() && !self.is_confirmer();
+        let delay = match is_constrained {
+            false => None,
             true if is_first_choice => None,
             true if is_hub && is_relay => {
                 Some(THIN_DEFERRAL_DELAY * u32::from(constraints.is_thin))
             }
             true => Some(LAST_RESORT_DEFERRAL_DELAY),
         };
-        let is_exclusive = is_hub && constraints.is_constrained();
+        let is_exclusive = is_hub && is_constrained;
         DialOptions {
-            is_urgent: delay.is_none() && (is_urgent || is_exclusive),
+            is_urgent: if is_exclusive {
+                is_first_choice
+            } else {
+                is_urgent
+            },
             tries_quic: self.may_use_quic(address),
+            starts_quic_early: is_relay || self.topology.has_hub_route(),
             is_uplink_down: self.topology.is_uplink_down(),
             is_thin: constraints.is_thin,
             deferral: delay.map(|delay| Deferral {

@@ -58,6 +58,7 @@ impl Engine {
         let options = DialOptions {
             is_urgent: true,
             tries_quic: matches!(owner, Owner::Relay(..)) && self.may_use_quic(&address),
+            starts_quic_early: true,
             is_uplink_down: false,
             is_thin: false,
             deferral: None,
