@@ -47,7 +47,7 @@ did not arrive whole. In the first contact, three devices sent first packets of 
 | **Keep the QUIC connection through the outage** | Chosen. No layer above the transport changes, and a batch, a model and a subscription all continue. A hub keeps a dead link for 10 minutes. |
 | Keep every uplink for that long | Not built. A fast link loses little by a handshake, and its failover would wait for the open connection's chance. |
 
-RESULTS
+
 
 ### What failed
 

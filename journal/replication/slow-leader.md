@@ -88,4 +88,5 @@ up to 12 s. A candidate gave up after 1.5 s. Each new ballot needed another sync
 | Scale the timeouts by the node's own sync time | Not built. The hub with the worst disk would hold its candidacy longest. |
 | **A follower reports a promise that waits for its disk** | Chosen. The message existed for large promises. Once a quorum has promised, a candidate whose own disk hangs still gives way. |
 
-W17RESULTS
+In the protocol's simulation, one ballot now suffices. With five real hubs, the slowest write took 26.5 s instead of 33.5 s, in one run each. Such disks take 12 to 18 s for any write,
+since a vote and its result each wait for up to two commits. The rest is the promise, which is one more such wait.
