@@ -129,7 +129,7 @@ impl HubMeter {
     /// Records the seconds that a ping took to the hub on `link`, and that its pong took back, each on the two clocks.
     /// A delay is `None` if one of the two processes may have caused it.
     pub fn record_delays(&mut self, now: Duration, link: LinkId, delays: [Option<f64>; 2]) {
-        let mut queue_delays = [None; 2];
+        let (mut queue_delays, mut path_growths) = ([None; 2], [0.0; 2]);
         for (index, direction) in self.directions.iter_mut().enumerate() {
             let Some(delay) = delays[index] else { continue };
             let (base, time) = direction.base_delays.entry(link).or_insert((delay, now));
@@ -137,13 +137,19 @@ impl HubMeter {
             (*time, queue_delays[index]) = (now, Some(delay - *base));
             if now >= direction.busy_until {
                 // Without traffic, a longer delay is a longer path.
-                *base += (delay - *base) / 8.0;
+                path_growths[index] = (delay - *base) / 8.0;
+                *base += path_growths[index];
             }
         }
         for (index, direction) in self.directions.iter_mut().enumerate() {
-            if let Some(delay) = queue_delays[index].filter(|_| now < direction.busy_until) {
-                // A busy machine on the path delays both directions.
-                let opposite_delay = queue_delays[1 - index].unwrap_or(0.0);
+            if now < direction.busy_until
+                && let (Some(delay), Some(opposite_delay)) =
+                    (queue_delays[index], queue_delays[1 - index])
+            {
+                // A longer path and a busy machine on the path delay both directions.
+                if let Some((base, _)) = direction.base_delays.get_mut(&link) {
+                    *base += path_growths[1 - index].min(delay);
+                }
                 let samples = direction.period.samples.entry(link).or_default();
                 samples.record_delay(delay - 2.0 * opposite_delay);
             }
@@ -213,6 +219,34 @@ mod tests {
     #[test]
     fn a_queue_towards_every_hub_measures_the_uplink() {
         assert_eq!(measure_hub(8_000, [200; 3], 0), Some(8_000));
+    }
+
+    #[test]
+    fn a_path_that_becomes_longer_during_a_transfer_is_no_slow_uplink() {
+        for has_return_delay in [true, false] {
+            let mut meter = HubMeter::default();
+            for millis in (0..60_000).step_by(250) {
+                let now = Duration::from_millis(millis);
+                let load = Load {
+                    is_busy: true,
+                    byte_counts: [(SubflowId::PRIMARY, 2_000)].into(),
+                    ..Load::default()
+                };
+                meter.record_loads(now, &[load, Load::default()]);
+                if now >= meter.next_deadline() {
+                    meter.handle_timeout(now, 3);
+                    let delay = if millis < 5_000 { 0.0 } else { 0.05 };
+                    for link in (0..3).map(LinkId) {
+                        meter.record_delays(
+                            now,
+                            link,
+                            [Some(delay), has_return_delay.then_some(delay)],
+                        );
+                    }
+                }
+            }
+            assert_eq!(meter.get_slow_rate(), None);
+        }
     }
 
     #[test]

@@ -42,9 +42,10 @@ struct ReservationState {
 }
 
 impl Reservation {
-    /// Makes deferred dials wait for a handshake that starts now.
-    pub fn extend(&self) {
-        self.0.lock().ends_at = Some(Instant::now() + RESERVATION_DURATION);
+    /// Makes deferred dials wait for a handshake that starts at `start_time`.
+    pub fn extend_from(&self, start_time: Instant) {
+        let ends_at = &mut self.0.lock().ends_at;
+        *ends_at = Some(start_time + RESERVATION_DURATION).max(*ends_at);
     }
 
     pub fn is_promoted(&self, address: &Address) -> bool {

@@ -159,7 +159,7 @@ impl Connector {
         };
         let mut quic = self.quic.clone();
         quic.handshake = HandshakeMode::Thin;
-        self.race.reservation.extend();
+        self.race.reservation.extend_from(Instant::now());
         match timeout(
             3 * EARLY_TIMEOUT,
             Box::pin(quic.connect(remote, self.source_ip)),

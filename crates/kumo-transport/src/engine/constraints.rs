@@ -112,8 +112,14 @@ impl Engine {
     }
 
     pub(super) fn update_constraints(&mut self, now: Duration) {
-        if self.topology.group() == Group::Majority {
-            self.connector.race.reservation.reset();
+        let reservation = &self.connector.race.reservation;
+        match self.find_uplink() {
+            // Until the hub's first status, its majority is only assumed, and its handshake may need the link again.
+            Some((link, state)) if !self.topology.is_mutual(link) => {
+                reservation.extend_from(self.started_at + state.opened_at + state.get_round_trip());
+            }
+            _ if self.topology.group() == Group::Majority => reservation.reset(),
+            _ => {}
         }
         let has_contact = self.find_uplink().is_some_and(|(_, state)| {
             !state.is_silent && state.get_round_trip() >= MIN_COSTLY_ROUND_TRIP
