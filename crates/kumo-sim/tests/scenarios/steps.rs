@@ -80,6 +80,11 @@ fn wait_until_caught_up(cluster: &mut Cluster, node: NodeId) -> TestResult {
     })
 }
 
+fn has_hub_link(cluster: &Cluster, node: NodeId) -> bool {
+    let hub_keys = Vec::from_iter((0..DEVICE).map(|hub| cluster.get_keypair(hub).public_key()));
+    (get_status(cluster, node).peers.iter()).any(|peer| hub_keys.contains(&peer.key))
+}
+
 fn assert_one_step(cluster: &Cluster, node: NodeId) {
     let counts = ["snapshot_jumps", "steps_installed", "steps_failed"]
         .map(|name| get_counter(cluster, node, name));
@@ -190,10 +195,6 @@ fn a_site_gets_a_step_once_and_another_relay_continues_it() -> TestResult {
     let (mut config, devices) = (create_slow_config(3), [3, 4, 5]);
     config.camp_count = NonZeroUsize::new(1);
     let mut cluster = leave_devices_behind(config, &devices)?;
-    let has_hub_link = |cluster: &Cluster, node| {
-        let hub_keys = Vec::from_iter((0..DEVICE).map(|hub| cluster.get_keypair(hub).public_key()));
-        (get_status(cluster, node).peers.iter()).any(|peer| hub_keys.contains(&peer.key))
-    };
     cluster.heal_network();
     devices
         .into_iter()
@@ -381,5 +382,37 @@ fn a_device_whose_view_lags_on_a_fast_link_skips_the_checkpoints_that_it_stores(
     );
     assert!(get_counter(&cluster, DEVICE, "steps_installed") > 0);
     cluster.set_view_delay(DEVICE, Duration::ZERO);
+    finish_scenario(&mut cluster)
+}
+
+#[test]
+fn an_overload_ends_although_the_site_has_changed_its_relay_meanwhile() -> TestResult {
+    let (mut config, devices) = (create_config(2), [3, 4]);
+    config.camp_count = NonZeroUsize::new(1);
+    config.snapshots.replay_limits.streaming_margin_bytes = u64::MAX;
+    config.view.step_entry_count = 4;
+    let mut cluster = start_cluster_with(config)?;
+    cluster.converge()?;
+    let write_entries = |cluster: &mut Cluster| {
+        for _ in 0..25 {
+            cluster.write_operations(0, &[PUT; 32], false)?;
+            cluster.run_for(Duration::from_millis(400))?;
+        }
+        Ok::<_, Violation>(devices.map(|node| get_counter(cluster, node, "steps_installed")))
+    };
+    (devices.iter()).for_each(|&node| cluster.set_view_delay(node, Duration::from_millis(200)));
+    write_entries(&mut cluster)?;
+    (devices.iter()).for_each(|&node| cluster.set_view_delay(node, Duration::ZERO));
+    let relay = (devices.into_iter())
+        .find(|&node| has_hub_link(&cluster, node))
+        .unwrap();
+    (0..DEVICE).for_each(|hub| cluster.block_direction(hub, relay));
+    run_seconds(&mut cluster, 60)?;
+    assert!(!has_hub_link(&cluster, relay));
+    let step_counts = devices.map(|node| get_counter(&cluster, node, "steps_installed"));
+    assert_ne!(step_counts, [0; 2]);
+    write_entries(&mut cluster)?;
+    run_seconds(&mut cluster, 10)?;
+    assert_eq!(write_entries(&mut cluster)?, step_counts);
     finish_scenario(&mut cluster)
 }

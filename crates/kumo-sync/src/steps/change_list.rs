@@ -1,5 +1,7 @@
 //! Changed rows by ascending key, and their byte format.
 
+use std::cell::RefCell;
+
 use kumo_compress::{Change, MAX_PIECE_BYTES};
 use kumo_log::{
     DecodeError,
@@ -10,6 +12,13 @@ use kumo_store::view_store::{MAX_KEY_BYTES, count_common_prefix};
 const COMPRESSION_LEVEL: i32 = 1;
 /// A key is abbreviated only if that omits this many bytes.
 const MIN_OMITTED_BYTES: usize = 8;
+
+thread_local! {
+    // A new context would map and clear its memory for each piece.
+    static COMPRESSOR: RefCell<zstd::bulk::Compressor<'static>> =
+        RefCell::new(zstd::bulk::Compressor::new(COMPRESSION_LEVEL).expect("the level is valid"));
+    static DECOMPRESSOR: RefCell<zstd::bulk::Decompressor<'static>> = RefCell::default();
+}
 
 /// Whether a modeled step would have only the first `length` bytes of `key`, if they identify its row. The model predicts
 /// a key with several components better than that.
@@ -189,7 +198,8 @@ fn read_value<'a>(input: &mut &'a [u8]) -> Result<Option<&'a [u8]>, DecodeError>
 }
 
 pub(super) fn compress_bytes(bytes: &[u8]) -> Vec<u8> {
-    zstd::bulk::compress(bytes, COMPRESSION_LEVEL).expect("zstd accepts any input")
+    (COMPRESSOR.with_borrow_mut(|compressor| compressor.compress(bytes)))
+        .expect("zstd accepts any input")
 }
 
 /// Reverses [`compress_bytes`] of up to [`MAX_PIECE_BYTES`].
@@ -202,5 +212,6 @@ pub(super) fn decompress_bytes(bytes: &[u8]) -> Result<Vec<u8>, DecodeError> {
         length.unwrap_or(u64::MAX),
         MAX_PIECE_BYTES,
     )?;
-    zstd::bulk::decompress(bytes, length).map_err(|_| DecodeError::Invalid("compressed rows"))
+    (DECOMPRESSOR.with_borrow_mut(|decompressor| decompressor.decompress(bytes, length)))
+        .map_err(|_| DecodeError::Invalid("compressed rows"))
 }

@@ -54,23 +54,25 @@ impl Encodings {
         !self.steps.values().any(|step| step.is_running)
     }
 
-    /// An encoded step that replaces `plan` for a subscriber at `start_length`, whose checkpoint count is among `counts`.
+    /// A step that replaces `plan` for a subscriber at `start_length`. It is encoded already, or else ends like one that
+    /// is, so that the subscribers of both can share their next step.
     pub fn find_shared_step(
         &self,
         plan: StepPlan,
         encoding: Encoding,
-        counts: [u64; 2],
         start_length: u64,
     ) -> Option<StepId> {
-        let is_usable = |((id, other), step): &(&Key, &EncodedStep)| {
+        let has_usable_end = |((id, other), step): &(&Key, &EncodedStep)| {
             *other == encoding
-                && counts.iter().all(|count| id.applies_to(*count))
-                && id.end_count <= plan.id.end_count
-                && (step.plan.end_length - start_length) * MAX_LENGTH_RATIO
+                && (plan.id.last_start_count + 1..=plan.id.end_count).contains(&id.end_count)
+                && step.plan.end_length.saturating_sub(start_length) * MAX_LENGTH_RATIO
                     >= plan.end_length - start_length
         };
-        let usable = self.steps.iter().filter(is_usable);
-        usable.map(|((id, _), _)| *id).max_by_key(|id| id.end_count)
+        let ids = (self.steps.iter().filter(has_usable_end)).map(|((id, _), _)| StepId {
+            end_count: id.end_count,
+            ..plan.id
+        });
+        ids.max_by_key(|id| (self.steps.contains_key(&(*id, encoding)), id.end_count))
     }
 
     /// Starts to encode the step `id`, unless it is encoded already. Returns `None` if that is impossible, and otherwise

@@ -57,6 +57,8 @@ pub(crate) struct StepReceiver {
     refused_until: Duration,
     lagging_since: Option<Duration>,
     overloaded_until: Duration,
+    /// The end of the last step that the chain has passed.
+    step_count: u64,
     /// The checkpoint count while the first step waits for its start, and when the chain reached that.
     waiting_since: Option<(u64, Duration)>,
 }
@@ -75,6 +77,7 @@ impl StepReceiver {
             refused_until: Duration::ZERO,
             lagging_since: None,
             overloaded_until: Duration::ZERO,
+            step_count: 0,
             waiting_since: None,
         }
     }
@@ -155,8 +158,14 @@ impl StepReceiver {
             self.overloaded_until = now + OVERLOAD_DURATION;
         }
         let own_count = (now < self.overloaded_until).then_some(view.applied_checkpoint_count);
-        let view_count =
-            (own_count.into_iter().chain(site_count).min()).filter(|_| self.is_accepting);
+        // A view that is behind this node's steps follows by those, whichever confirmer has sent them.
+        let view_count = (own_count.into_iter().chain(site_count).min())
+            .filter(|_| self.is_accepting)
+            .map(|count| {
+                count
+                    .max(self.step_count)
+                    .max(self.store.build_request().end_count)
+            });
         let (peers, request) = (
             &mut context.peers,
             self.is_accepting.then(|| self.store.build_request()),
@@ -189,6 +198,8 @@ impl StepReceiver {
                     .to_message(),
                 );
             }
+            // A former relay would otherwise report this node's overload back to it, and neither report would end.
+            let view_count = view_count.filter(|_| request.is_some());
             let (reported_count, update_at) = supplier.overload;
             if view_count.is_some() != reported_count.is_some()
                 || (view_count != reported_count && now >= update_at)
@@ -283,6 +294,9 @@ impl StepReceiver {
         let (chain, env) = (context.storage.chain(), &mut context.env);
         let checkpoint_count = chain.checkpoint_count();
         self.store.pass_steps(checkpoint_count);
+        if let Some((id, _)) = self.store.iter_installed().next_back() {
+            self.step_count = id.end_count;
+        }
         let Some(id) = self.store.pending().front().map(PendingStep::id) else {
             return self.waiting_since = None;
         };

@@ -497,12 +497,10 @@ impl Recipient {
             (None, Some(plan)) if granted_count.is_some() => (plan.id, Encoding::Modeled),
             (None, Some(plan)) => {
                 let encoding = select_encoding(peer);
-                let shared = (sources.encodings).find_shared_step(
-                    plan,
-                    encoding,
-                    position.counts,
-                    position.confirmed_length,
-                );
+                // At the end of a merge, a shorter step would need another one.
+                let shared = (sources.encodings)
+                    .find_shared_step(plan, encoding, position.confirmed_length)
+                    .filter(|_| sources.forecast.backlog_count >= config.interval);
                 (shared.unwrap_or(plan.id), encoding)
             }
             (None, None) => unreachable!("a step is planned"),
