@@ -204,10 +204,20 @@ impl PackJobs {
         proposed: &[HashedCheckpoint],
         has_body: impl Fn(&Hash) -> bool,
     ) -> Option<()> {
-        for checkpoint in proposed.iter().take(MAX_PACK_JOBS) {
+        let is_known = |packs: &BTreeMap<_, _>, checkpoint| {
+            let key = get_key(checkpoint);
+            packs.contains_key(&key) || has_body(&key.1)
+        };
+        let proposed = &proposed[..proposed.len().min(MAX_PACK_JOBS)];
+        // Applying a checkpoint takes time for each of its logs, and this runs for every new entry.
+        let last_index = (proposed.iter())
+            .rposition(|checkpoint| !is_known(&self.proposed_packs, checkpoint))?;
+        for (index, checkpoint) in proposed[..=last_index].iter().enumerate() {
+            if index > 0 {
+                base = base.apply(&proposed[index - 1]).ok()?;
+            }
             let (key, packs) = (get_key(checkpoint), &self.proposed_packs);
-            let is_known = packs.contains_key(&key) || has_body(&key.1);
-            if !is_known
+            if !is_known(packs, checkpoint)
                 && packs.len() < MAX_PACK_JOBS
                 && is_large_checkpoint(env, &base, checkpoint)
             {
@@ -220,7 +230,6 @@ impl PackJobs {
                     JobOutput::Pack(PackSlot::Proposed(key), pack::encode(&slices))
                 });
             }
-            base = base.apply(checkpoint).ok()?;
         }
         Some(())
     }

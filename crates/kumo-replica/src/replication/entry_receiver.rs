@@ -348,7 +348,7 @@ impl EntryReceiver {
             // A subscriber's lengths are kept until its checkpoints are sent, to omit what it stores.
             let links = context.peers.iter().map(|(link, _)| link);
             for link in links.filter(|link| !subscriptions.has_subscriber(*link)) {
-                exchange.forget_confirmed(link, &logs);
+                exchange.collect_garbage(link, &logs);
             }
         }
         let anchored_logs = logs.graph.take_anchored_logs();

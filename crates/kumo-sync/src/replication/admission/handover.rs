@@ -80,6 +80,11 @@ impl Promises {
             .any(|(source, lengths)| *source != link && lengths.get(log) > Some(&length))
     }
 
+    /// Whether no entry is promised.
+    pub(super) fn is_empty(&self) -> bool {
+        self.lengths.values().all(BTreeMap::is_empty)
+    }
+
     /// Ends the promises of lost confirmers and the own ones that are due, and reports the own ones. `has_batches` says
     /// whether batches of a link still wait. Returns when to call again.
     pub(super) fn advance(

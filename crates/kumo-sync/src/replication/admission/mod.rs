@@ -198,10 +198,11 @@ impl AdmissionQueue {
 
     /// Whether one of `ranges` from `link` starts after a gap, which entries that wait elsewhere are going to fill.
     fn follows_promised_entries(&self, link: LinkId, ranges: &[LogRange], load: Load<'_>) -> bool {
-        ranges.iter().any(|LogRange { log, indexes }| {
-            let length = (load.get_lengths)(log).stored;
-            length < indexes.start && self.promises.is_promised(link, log, length)
-        })
+        !self.promises.is_empty()
+            && ranges.iter().any(|LogRange { log, indexes }| {
+                let length = (load.get_lengths)(log).stored;
+                length < indexes.start && self.promises.is_promised(link, log, length)
+            })
     }
 
     /// Promises the verified entries that wait for the closed `link`, as far as they continue the stored ones.
@@ -321,6 +322,15 @@ impl AdmissionQueue {
         now: Duration,
         load: Option<Load<'_>>,
     ) -> Option<(LinkId, Deferred)> {
+        let has_free_message = (self.links.values()).any(|queue| queue.items[0].entry_count == 0);
+        // Most calls find no credit, and need not rank a hundred links.
+        if self.links.is_empty()
+            || load.is_some_and(|load| {
+                !has_free_message && !self.credit.update_balance(load).admits_backlog
+            })
+        {
+            return None;
+        }
         let is_ready = |(link, queue): &(&LinkId, &LinkQueue)| {
             load.is_none_or(|load| {
                 !self.follows_promised_entries(**link, &queue.items[0].ranges, load)

@@ -36,6 +36,9 @@ use crate::topology::{LinkId, LinkKind};
 /// How long a confirmer waits for another's push before it announces or asks.
 const MESH_DELAY: Duration = Duration::from_millis(300);
 
+/// Each of 14 other hubs may know of 12,000 unconfirmed logs, of which a checkpoint confirms few.
+const COLLECTED_LOGS_PER_CHANGE: usize = 128;
+
 /// The logs that a node stores.
 pub trait LocalLogs {
     /// The logs that have unconfirmed entries.
@@ -227,6 +230,19 @@ impl EntryExchange {
             end.checked_sub(state.first_awaited_index?)
         })
         .fold(0, u64::saturating_add)
+    }
+
+    /// Calls [`Self::forget_confirmed`] for a peer that gets no checkpoints from this node, where that only frees memory.
+    /// It visits a bounded number of logs per call on average.
+    pub fn collect_garbage(&mut self, link: LinkId, local: &impl LocalLogs) {
+        let Some(session) = self.sessions.get_mut(&link) else {
+            return;
+        };
+        session.chain_change_count += 1;
+        if session.chain_change_count * COLLECTED_LOGS_PER_CHANGE >= session.logs.len() {
+            session.chain_change_count = 0;
+            self.forget_confirmed(link, local);
+        }
     }
 
     /// Forgets what the peer of `link` has of logs that are now wholly confirmed.

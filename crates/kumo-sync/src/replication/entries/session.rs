@@ -54,6 +54,8 @@ impl PeerLog {
 #[derive(Default)]
 pub(super) struct Session {
     pub logs: BTreeMap<LogId, PeerLog>,
+    /// The chain changes since confirmed logs were last removed from `logs`.
+    pub chain_change_count: usize,
     pub is_sharing: bool,
     /// Whether only anchored entries are shared.
     pub is_anchored_only: bool,
