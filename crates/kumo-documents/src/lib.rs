@@ -16,3 +16,6 @@ pub mod waybill;
 
 pub use lists::collect_items;
 pub use names::normalize_name;
+
+/// Joins a clerk and the supervisor who has approved the entry, in its `operator`.
+pub const APPROVAL_SEPARATOR: &str = "; approved by ";

@@ -25,11 +25,27 @@ macro_rules! embed_file {
 macro_rules! embed_messages {
     ($language:literal) => {
         embed_messages!($language:
+            "catalogue",
             "common",
+            "conflicts",
+            "errors",
             "fleet",
+            "forms",
             "health",
+            "history",
+            "lots",
             "network",
+            "node",
+            "operations",
+            "people",
+            "print",
+            "reasons",
+            "recounts",
+            "reports",
             "shell",
+            "stock",
+            "stocktake",
+            "waybills",
         )
     };
     ($language:literal: $($area:literal,)*) => {
@@ -89,6 +105,8 @@ const FILES: &[(&str, &str, &str)] = &[
     embed_file!("mistakes.js", "text/javascript"),
     embed_file!("names.js", "text/javascript"),
     embed_file!("network.js", "text/javascript"),
+    embed_file!("node_messages.js", "text/javascript"),
+    embed_file!("numbers.js", "text/javascript"),
     embed_file!("pages.js", "text/javascript"),
     embed_file!("people.js", "text/javascript"),
     embed_file!("receipts.js", "text/javascript"),

@@ -6,7 +6,7 @@ use kumo_ledger::query;
 use kumo_view::Rows;
 use maud::{Html, html};
 
-use super::page::{describe_site, render_document};
+use super::page::{render_document, render_headings, render_message, render_number, render_route};
 
 /// Returns a page with each of `deliveries`, which have one name.
 pub fn render_delivery_note(rows: &dyn Rows, deliveries: &[Delivery]) -> Result<String> {
@@ -16,44 +16,64 @@ pub fn render_delivery_note(rows: &dyn Rows, deliveries: &[Delivery]) -> Result<
 }
 
 fn describe_entry(entry: &DeliveryEntry) -> Html {
+    let (key, english_text) = match entry.kind {
+        DeliveryEntryKind::Dispatch => ("print:sentBy", "Sent by"),
+        DeliveryEntryKind::Receipt => ("print:receivedBy", "Received by"),
+        DeliveryEntryKind::Return => ("print:takenBackBy", "Taken back by"),
+        DeliveryEntryKind::Closure => ("print:closedBy", "Closed as short by"),
+    };
+    let time = &entry.origin.time;
     html! {
-        (match entry.kind {
-            DeliveryEntryKind::Dispatch => "Sent by ",
-            DeliveryEntryKind::Receipt => "Received by ",
-            DeliveryEntryKind::Return => "Taken back by ",
-            DeliveryEntryKind::Closure => "Closed as short by ",
-        })
-        @if let Some(operator) = &entry.operator { strong { bdi { (operator) } } " at " }
-        bdi { (entry.origin.writer) } ", " (entry.origin.time.replace('T', " ").replace('Z', " UTC"))
-        @if entry.status != "confirmed" { " (not confirmed yet)" }
+        (render_message(key, english_text)) " "
+        @if let Some(operator) = &entry.operator {
+            @for (index, name) in operator.splitn(2, crate::APPROVAL_SEPARATOR).enumerate() {
+                @if index > 0 { ", " (render_message("print:approvedBy", "approved by")) " " }
+                strong { bdi { (name) } }
+            }
+            " " (render_message("print:atDevice", "at")) " "
+        }
+        bdi { (entry.origin.writer) } ", " time datetime=(time) { (time.replace('T', " ").replace('Z', " UTC")) }
+        @if entry.status != "confirmed" { " " (render_message("print:unconfirmed", "(not confirmed yet)")) }
     }
 }
 
 fn render_delivery(rows: &dyn Rows, delivery: &Delivery) -> Result<Html> {
-    let format_difference = |quantity: i64| html! { @if quantity != 0 { (quantity) } };
+    let format_difference =
+        |quantity: i64| html! { @if quantity != 0 { (render_number(quantity)) } };
+    let state = match delivery.state {
+        DeliveryState::Open => render_message("print:open", "goods are still in transit"),
+        DeliveryState::Early => render_message("print:early", "received, but not recorded as sent"),
+        DeliveryState::Closed => render_message("print:closed", "closed"),
+    };
+    let headings = [
+        ("print:lineNumber", "No."),
+        ("common:item", "Item"),
+        ("common:lot", "Lot"),
+        ("print:sent", "Sent"),
+        ("common:arrived", "Arrived"),
+        ("print:lost", "Lost"),
+        ("print:excess", "Excess"),
+        ("print:returned", "Returned"),
+        ("common:inTransit", "In transit"),
+    ];
     Ok(html! {
-        h2 { "Delivery note " bdi { (delivery.waybill.as_ref().unwrap_or(&delivery.shipment)) } }
-        p { "Shipment " strong { (delivery.shipment) } ": " (match delivery.state {
-            DeliveryState::Open => "goods are still in transit",
-            DeliveryState::Early => "received, but not recorded as sent",
-            DeliveryState::Closed => "closed",
-        }) }
-        p { "From " strong { (describe_site(rows, &delivery.from)?) } }
-        p { "To " strong { (describe_site(rows, &delivery.to)?) } }
+        h2 { (render_message("print:deliveryNote", "Delivery note")) " " bdi { (delivery.waybill.as_ref().unwrap_or(&delivery.shipment)) } }
+        p { (render_message("print:shipment", "Shipment")) " " strong { bdi { (delivery.shipment) } } ": " (state) }
+        (render_route(rows, &delivery.from, &delivery.to)?)
         @for entry in delivery.dispatches.iter().chain(&delivery.receipts) { p { (describe_entry(entry)) } }
-        @if !delivery.has_both_ends { p { "No hub answered, so this page may lack the other site's entries." } }
+        @if !delivery.has_both_ends {
+            p { (render_message("print:lacksOtherSite", "No hub answered, so this page may lack the other site's entries.")) }
+        }
         table {
-            thead { tr {
-                @for heading in ["No.", "Item", "Lot", "Sent", "Arrived", "Lost", "Excess", "Returned", "In transit"] { th { (heading) } }
-            } }
+            (render_headings(&headings))
             tbody { @for (index, line) in delivery.lines.iter().enumerate() {
                 @let name = query::get_item(rows, &line.item)?.and_then(|item| item.name);
                 tr {
-                    td { (index + 1) }
+                    td { (render_number(index + 1)) }
                     td { bdi { (line.item) } " " bdi { (name.filter(|name| *name != line.item).unwrap_or_default()) } }
-                    td { (line.lot) }
-                    td { @if let Some(sent) = line.sent { (sent) } }
-                    td { (line.received) }
+                    td { bdi { (line.lot) } }
+                    td { @if let Some(sent) = line.sent { (render_number(sent)) } }
+                    td { (render_number(line.received)) }
                     td { (format_difference(line.lost)) }
                     td { (format_difference(line.sent.map_or(0, |sent| line.received.saturating_sub(sent).max(0)))) }
                     td { (format_difference(line.returned)) }

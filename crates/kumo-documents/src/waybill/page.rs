@@ -10,6 +10,29 @@ use qrcode::render::svg;
 /// The style of the page. The console, which allows no inline style, loads it as a file.
 pub const STYLE: &str = include_str!("waybill.css");
 
+/// Returns `english_text`, which the console replaces by its message `key`.
+pub fn render_message(key: &str, english_text: &str) -> Html {
+    html! { span data-message=(key) { (english_text) } }
+}
+
+/// Returns `number`, which the console formats for its language.
+pub fn render_number(number: impl ToString) -> Html {
+    let text = number.to_string();
+    html! { data value=(text) { (text) } }
+}
+
+/// Returns a table's head. Each of `headings` has the arguments of [`render_message`].
+pub fn render_headings(headings: &[(&str, &str)]) -> Html {
+    html! { thead { tr { @for (key, english_text) in headings { th { (render_message(key, english_text)) } } } } }
+}
+
+pub fn render_route(rows: &dyn Rows, from: &str, to: &str) -> Result<Html> {
+    Ok(html! {
+        p { (render_message("print:from", "From")) " " strong { (describe_site(rows, from)?) } }
+        p { (render_message("print:to", "To")) " " strong { (describe_site(rows, to)?) } }
+    })
+}
+
 pub fn describe_site(rows: &dyn Rows, site: &str) -> Result<Html> {
     let name = query::get_site(rows, site)?
         .and_then(|entry| entry.name)
@@ -29,25 +52,46 @@ pub fn render_document(title: &str, content: Html) -> String {
 }
 
 pub fn render_page(rows: &dyn Rows, shipment: &ShipmentItem, codes: &[String]) -> Result<String> {
+    let signers = [
+        ("print:sentBy", "Sent by"),
+        ("print:carriedBy", "Carried by"),
+        ("print:receivedBy", "Received by"),
+    ];
+    let headings = [
+        ("print:lineNumber", "No."),
+        ("common:item", "Item"),
+        ("common:lot", "Lot"),
+        ("print:expires", "Expires"),
+        ("print:sent", "Sent"),
+        ("common:arrived", "Arrived"),
+    ];
     let content = html! {
-        h2 { "Waybill " bdi { (shipment.waybill.as_ref().unwrap_or(&shipment.shipment)) } }
+        h2 { (render_message("print:waybill", "Waybill")) " " bdi { (shipment.waybill.as_ref().unwrap_or(&shipment.shipment)) } }
         @for (index, code) in codes.iter().enumerate() {
-            figure { (render_qr_code(code)?) figcaption { "Code " (index + 1) " of " (codes.len()) } }
+            figure {
+                (render_qr_code(code)?)
+                figcaption data-message="print:codeNumber" data-number=(index + 1) data-total=(codes.len()) {
+                    "Code " (index + 1) " of " (codes.len())
+                }
+            }
         }
-        p { "Shipment " strong { (shipment.shipment) } }
-        p { "From " strong { (describe_site(rows, &shipment.from)?) } }
-        p { "To " strong { (describe_site(rows, &shipment.to)?) } }
-        @for role in ["Sent by", "Carried by", "Received by"] { p.signature { (role) " (name, date, signature)" } }
+        p { (render_message("print:shipment", "Shipment")) " " strong { bdi { (shipment.shipment) } } }
+        (render_route(rows, &shipment.from, &shipment.to)?)
+        @for (key, english_text) in signers {
+            p.signature { (render_message(key, english_text)) " " (render_message("print:signature", "(name, date, signature)")) }
+        }
         table {
-            thead { tr { @for heading in ["No.", "Item", "Lot", "Expires", "Sent", "Arrived"] { th { (heading) } } } }
+            (render_headings(&headings))
             tbody { @for (index, line) in shipment.lines.iter().enumerate() {
                 @let (name, unit) = query::get_item(rows, &line.item)?.map(|item| (item.name, item.unit)).unwrap_or_default();
                 tr {
-                    td { (index + 1) }
+                    td { (render_number(index + 1)) }
                     td { bdi { (line.item) } " " bdi { (name.filter(|name| *name != line.item).unwrap_or_default()) } }
-                    td { (line.lot) }
-                    td { (query::get_lot(rows, &line.item, &line.lot)?.and_then(|lot| lot.expires_on).unwrap_or_default()) }
-                    td { (line.quantity) " " bdi { (unit.unwrap_or_default()) } }
+                    td { bdi { (line.lot) } }
+                    td { @if let Some(date) = query::get_lot(rows, &line.item, &line.lot)?.and_then(|lot| lot.expires_on) {
+                        time datetime=(date) { (date) }
+                    } }
+                    td { (render_number(line.quantity)) " " bdi { (unit.unwrap_or_default()) } }
                     td {}
                 }
             } }

@@ -1,14 +1,20 @@
 // The buttons that accept one line of a shipment, or a part of it. The rest stays in transit.
 
-/** @import {Handoff, Operation} from "./api.js" */
 import { InputError, ITEM_FIELD, LOT_FIELD, NOTE_FIELD, QUANTITY_FIELD, SITE_FIELD, TIME_FIELD } from "./fields.js";
+/** @import {Handoff, Operation} from "./api.js" */
+import { formatMessage } from "./i18n.js";
 import { checkLotSpellings } from "./lots.js";
 import { describeOperation, joinQuestions } from "./text.js";
 import { checkEarlierReceipts, checkEarlyReceipts, checkOpenHandoffs } from "./waybills.js";
 import { createWriteButton } from "./writes.js";
 
-const ARRIVED_FIELD = { ...QUANTITY_FIELD, label: "Quantity that arrived", minimum: 0 };
-const SENT_FIELD = { ...QUANTITY_FIELD, name: "sent", label: "Quantity on the waybill", isOptional: true };
+const ARRIVED_FIELD = { ...QUANTITY_FIELD, label: formatMessage("waybills:quantityArrived"), minimum: 0 };
+const SENT_FIELD = {
+  ...QUANTITY_FIELD,
+  name: "sent",
+  label: formatMessage("waybills:quantityWaybill"),
+  isOptional: true,
+};
 
 /** Unlike a `handoff.accept`, the result books no loss. @param {Record<string, any>} values @returns {Operation} */
 function buildPart({ handoff, from, to, item, lot, quantity, sent, ...options }) {
@@ -20,7 +26,7 @@ function buildPart({ handoff, from, to, item, lot, quantity, sent, ...options })
 export function createAcceptButton(row, rulesVersion) {
   const { handoff, instance, from, to, item, lot } = row;
   const describe = (values = {}) => describeOperation({ ...row, type: "handoff.accept", ...values });
-  return createWriteButton("Accept", {
+  return createWriteButton(formatMessage("waybills:accept"), {
     title: describe(),
     fields: [{ ...ARRIVED_FIELD, value: row.quantity }, NOTE_FIELD, TIME_FIELD],
     findWarning: async ({ quantity }) =>
@@ -28,11 +34,10 @@ export function createAcceptButton(row, rulesVersion) {
         await checkEarlyReceipts([row]),
         rulesVersion < 5 &&
           quantity < row.quantity &&
-          `The other ${(row.quantity - quantity).toLocaleString()} will count as lost.`,
+          formatMessage("waybills:otherWillCountAs", { quantity: row.quantity - quantity }),
       ),
     completeValues: async ({ quantity }) => {
-      if (quantity === 0 && rulesVersion >= 5)
-        throw new InputError("nothing has arrived; if nothing will, press Close as short instead");
+      if (quantity === 0 && rulesVersion >= 5) throw new InputError(formatMessage("waybills:nothingArrivedIfNothing"));
       return {};
     },
     buildRequest: (values) => ({
@@ -50,13 +55,13 @@ export function createAcceptButton(row, rulesVersion) {
 /** @param {number} rulesVersion */
 export function createUnlistedAcceptButton(rulesVersion) {
   return createWriteButton(
-    "Accept an unlisted waybill",
+    formatMessage("waybills:acceptUnlistedWaybill"),
     {
-      title: "Accept goods that arrived before their handoff. Copy the names from the waybill.",
+      title: formatMessage("waybills:acceptGoodsArrivedBefore"),
       fields: [
-        { name: "handoff", label: "Waybill" },
-        { name: "from", label: "From site", nameKind: "site" },
-        { ...SITE_FIELD, name: "to", label: "To site" },
+        { name: "handoff", label: formatMessage("common:waybill") },
+        { name: "from", label: formatMessage("common:fromSite"), nameKind: "site" },
+        { ...SITE_FIELD, name: "to", label: formatMessage("common:siteLabel") },
         ITEM_FIELD,
         LOT_FIELD,
         ARRIVED_FIELD,

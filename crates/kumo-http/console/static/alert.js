@@ -1,9 +1,10 @@
 // The alert for hubs that wait, after a power cut, until an admin vouches for their disks.
 
-/** @import {Status} from "./api.js" */
 import { postJson } from "./api.js";
 import { OWNER_ACCESS } from "./app.js";
 import { createButton, createElement, getElement } from "./dom.js";
+/** @import {Status} from "./api.js" */
+import { formatList, formatMessage } from "./i18n.js";
 import { patchChildren, suspendButtons } from "./redraw.js";
 import { canAdminister } from "./signin.js";
 import { describeFailure, isolateName } from "./text.js";
@@ -18,7 +19,7 @@ let shownNames = "";
 async function resumeConfirmation(hubs) {
   failure = "";
   await postJson("/v1/confirmer/trust-hubs", { hubs }, undefined, RESUME_TIMEOUT_MS).catch((error) => {
-    failure = `Confirmation has not resumed: ${describeFailure(error)}`;
+    failure = formatMessage("shell:confirmationNotResumed", { cause: describeFailure(error) });
   });
 }
 
@@ -26,30 +27,24 @@ async function resumeConfirmation(hubs) {
 export function showHubAlert(status) {
   const hubs = status.resumable_hubs;
   const container = getElement("hub-alert");
-  const names = hubs.map((name) => isolateName(name)).join(", ");
+  const names = formatList(hubs.map((name) => isolateName(name)));
   // A tap that was aimed at the page, or at an alert about other hubs, must not vouch for these.
   if (names !== shownNames) suspendButtons(container);
   shownNames = names;
-  document.title = hubs.length > 0 ? "Confirmation has stopped · kumo" : "kumo";
+  document.title = hubs.length > 0 ? formatMessage("shell:confirmationStoppedKumo") : "kumo";
   if (hubs.length === 0) {
     failure = "";
     return container.replaceChildren();
   }
   const advice = status.roles.includes("admin")
-    ? `Only this device's owner can resume it. Sign out any clerk, and open ${OWNER_ACCESS}.`
-    : "Ask an admin to open their console.";
+    ? formatMessage("shell:onlyDeviceOwnerCan", { ownerAccess: OWNER_ACCESS })
+    : formatMessage("shell:askAdminOpenTheir");
   const action = canAdminister(status)
-    ? createButton("No disk was restored or replaced: resume", () =>
-        suspendButtons(container, resumeConfirmation(hubs)),
-      )
+    ? createButton(formatMessage("shell:noDiskWasRestored"), () => suspendButtons(container, resumeConfirmation(hubs)))
     : createElement("p", {}, advice);
   patchChildren(container, [
-    createElement("h2", {}, "Confirmation has stopped"),
-    createElement(
-      "p",
-      {},
-      `These hubs have rebooted, and cannot tell that from a restore: ${names}. Resuming on a restored disk can lose confirmed writes. New writes are still saved.`,
-    ),
+    createElement("h2", {}, formatMessage("shell:confirmationStopped")),
+    createElement("p", {}, formatMessage("shell:theseHubsRebootedCannot", { names })),
     action,
     createElement("p", {}, failure),
   ]);

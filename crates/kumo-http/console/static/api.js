@@ -182,7 +182,10 @@ async function fetchResponse(path, options) {
   if (response.status === 401 && clerk?.token) {
     if (getClerk()?.token === token) saveClerk({ name: clerk.name });
     if (!options.method || path.startsWith("/v1/drafts/")) return fetchResponse(path, options);
-    throw new ApiError(401, { code: "unauthorized", message: "your session has ended; try again, and enter your PIN" });
+    throw new ApiError(401, {
+      code: "unauthorized",
+      message: /*N*/ "your session has ended; try again, and enter your PIN",
+    });
   }
   if (!response.ok) throw new ApiError(response.status, (await response.json()).error);
   return response;

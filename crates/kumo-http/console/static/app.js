@@ -1,5 +1,7 @@
 // What differs between a browser and the Android app, whose WebView ignores blob links and `print`.
 
+import { formatMessage } from "./i18n.js";
+
 /** @typedef {Pick<Storage, "getItem" | "setItem">} TokenStorage */
 
 /** @type {(TokenStorage & {saveFile(fileName: string, base64: string): void, print(): void}) | undefined} */
@@ -9,7 +11,7 @@ const app = Reflect.get(window, "kumoApp");
 export const tokenStorage = app ?? localStorage;
 
 /** How a user gets the owner's token back. */
-export const OWNER_ACCESS = app ? "“Sign in as the owner” in the app's menu" : "the link from “kumo console”";
+export const OWNER_ACCESS = app ? formatMessage("shell:signAsOwnerApp") : formatMessage("shell:linkFromKumoConsole");
 
 /** How long a browser may take to start a download. */
 const LINK_LIFETIME_MS = 60_000;

@@ -4,11 +4,12 @@
 // The node saves one request per key, so that write's response also decides the result of the attempt.
 // A key has no effect on another member, and a wiped or restored node has only its history.
 
-/** @import {HistoryItem, Receipt, Status} from "./api.js" */
 import { ApiError, generateName, getClerk, getJson, MAX_PAGE_LIMIT, postJson, WRITE_TIMEOUT_MS } from "./api.js";
 import { getNodeTime, recordClocks } from "./clock.js";
 import { dateMovements, isCountedSince, MAX_UNDATED_AGE_MS } from "./counts.js";
 import { discardFigures } from "./figures.js";
+/** @import {HistoryItem, Receipt, Status} from "./api.js" */
+import { formatMessage } from "./i18n.js";
 import { recordWrite } from "./receipts.js";
 import {
   addLateAttempt,
@@ -135,7 +136,8 @@ export function discardAttempt(attempt) {
 
 /** @param {Attempt} attempt */
 function discardUnsavedAttempt(attempt) {
-  if (attempt.dialogId) addUnseenResult(attempt.dialogId, `Not saved: ${describeAttempt(attempt)}.`);
+  if (attempt.dialogId)
+    addUnseenResult(attempt.dialogId, formatMessage("common:notSaved", { write: describeAttempt(attempt) }));
   discardAttempt(attempt);
 }
 
@@ -181,12 +183,17 @@ async function mayBeInHistory(attempt, receipt) {
  */
 async function describeDoubt(attempt, receipt) {
   if (await mayBeInHistory(attempt, receipt)) {
-    return `Possibly saved: ${describeAttempt(attempt)}. Check History before you enter it again.`;
+    return formatMessage("forms:possiblySavedCheckHistory", { write: describeAttempt(attempt) });
   }
   const runId = attempt.node?.run_id;
   const status = await getJson("/v1/status", {}, AbortSignal.timeout(WRITE_TIMEOUT_MS)).catch(() => undefined);
   if (runId && runId === status?.run_id) return undefined;
-  return `No record: ${describeAttempt(attempt)}. If this device was wiped or restored meanwhile, check History after its next merge. Otherwise that attempt had no effect.`;
+  return describeMissingRecord(attempt);
+}
+
+/** @param {Attempt} attempt */
+function describeMissingRecord(attempt) {
+  return formatMessage("forms:noRecordIfDevice", { write: describeAttempt(attempt) });
 }
 
 /** Whether `error` proves that its own request was not saved. @param {unknown} error @returns {error is ApiError} */
@@ -264,7 +271,8 @@ async function postAttempt(attempt, dialogId, isFirstRequest = false) {
   if (!receipt) throw new ApiError(409, { code: "already_closed", message: "the conflict is already closed" });
   recordWrite(attempt.description, receipts, attempt.body);
   if (attempt.figureSet) discardFigures(attempt.figureSet);
-  for (const label of ["Not saved", "No record"]) removeResults(`${label}: ${describeAttempt(attempt)}.`);
+  removeResults(formatMessage("common:notSaved", { write: describeAttempt(attempt) }));
+  removeResults(describeMissingRecord(attempt));
   let savedMessage;
   for (const other of listAttempts()) {
     if (other.key !== attempt.key) continue;
@@ -272,12 +280,13 @@ async function postAttempt(attempt, dialogId, isFirstRequest = false) {
     if (!isSameRequest(other, attempt)) {
       const doubt = await describeDoubt(other, receipt);
       if (doubt) {
-        savedMessage = `Saved: ${saved}.`;
+        savedMessage = formatMessage("forms:savedWrite", { write: saved });
         [savedMessage, doubt].forEach(addResult);
       } else if (other.dialogId === dialogId) continue;
-      else if (other.description !== attempt.description) addResult(`Not saved: ${earlier}.`);
+      else if (other.description !== attempt.description)
+        addResult(formatMessage("common:notSaved", { write: earlier }));
       else {
-        savedMessage = `Saved once: ${saved}. It replaces the interrupted attempt: ${earlier}.`;
+        savedMessage = formatMessage("forms:savedOnceReplacesInterrupted", { write: saved, earlier });
         addResult(savedMessage);
       }
     } else if (other.dialogId !== dialogId) addLateAttempt(other);

@@ -1,12 +1,13 @@
 // The page of the catalogue's items, with the imports.
 
+import { getAllItems, getJson } from "./api.js";
+import { addDetail, createActions, createElement, createName, createRowBadge, createTable } from "./dom.js";
+import { NOTE_FIELD } from "./fields.js";
+import { createImportButton } from "./files.js";
 /** @import {CatalogueItem} from "./api.js" */
 /** @import {Field} from "./fields.js" */
 /** @import {PageRenderer} from "./pages.js" */
-import { getAllItems, getJson } from "./api.js";
-import { addDetail, createActions, createElement, createRowBadge, createTable } from "./dom.js";
-import { NOTE_FIELD } from "./fields.js";
-import { createImportButton } from "./files.js";
+import { formatMessage } from "./i18n.js";
 import { findCatalogueItem } from "./names.js";
 import { canAdminister } from "./signin.js";
 import { isolateName } from "./text.js";
@@ -16,9 +17,9 @@ import { createOperationButton } from "./writes.js";
 /** @param {Partial<CatalogueItem>} entry @returns {Field[]} */
 function listItemFields({ name, unit, barcode }) {
   return [
-    { name: "name", label: "Name", value: name ?? "" },
-    { name: "barcode", label: "Barcode", value: barcode ?? "", isOptional: true },
-    { name: "unit", label: "Unit", value: unit ?? "", isOptional: true },
+    { name: "name", label: formatMessage("common:name"), value: name ?? "" },
+    { name: "barcode", label: formatMessage("common:barcode"), value: barcode ?? "", isOptional: true },
+    { name: "unit", label: formatMessage("common:unit"), value: unit ?? "", isOptional: true },
   ];
 }
 
@@ -27,7 +28,7 @@ async function checkBarcode(item, barcode) {
   /** @type {CatalogueItem[]} */
   const entries = barcode ? (await getJson("/v1/items", { barcode })).items : [];
   const other = entries.find((entry) => entry.item !== item);
-  return other && `The item ${isolateName(other.item)} has this barcode too, so a scan would select neither.`;
+  return other && formatMessage("catalogue:itemBarcodeTooSo", { item: isolateName(other.item) });
 }
 
 /** Returns a question if an item has `item` or `name` as its code or name, in any case. @param {string} item @param {string} name */
@@ -37,10 +38,7 @@ async function checkSecondCode(item, name) {
   const other = lists
     .flat()
     .find((entry) => [entry.item, entry.name].some((text) => texts.includes(text?.toLowerCase())));
-  return (
-    other &&
-    `The item ${isolateName(other.item)} may be the same one. A second code would split its stock and its traces.`
-  );
+  return other && formatMessage("catalogue:itemMaySameOne", { item: isolateName(other.item) });
 }
 
 /** `item.set` replaces the whole entry, so each action repeats the fields that it does not change. @param {CatalogueItem} entry */
@@ -49,21 +47,21 @@ function createItemActions(entry) {
   const storedFields = Object.fromEntries(Object.entries(entry).filter(([, value]) => value !== null));
   return createActions(
     createOperationButton(
-      "Edit",
+      formatMessage("catalogue:edit"),
       { type: "item.set", item },
       {
-        title: `Edit ${label}`,
+        title: formatMessage("catalogue:editItem", { item: label }),
         fields: listItemFields(entry),
         findWarning: ({ barcode }) => checkBarcode(item, barcode),
       },
     ),
     createOperationButton(
-      entry.protected ? "End protection" : "Protect",
+      entry.protected ? formatMessage("catalogue:endProtection") : formatMessage("catalogue:protect"),
       { type: "item.set", ...storedFields, protected: !entry.protected },
       {
         title: entry.protected
-          ? `End the protection of ${label}`
-          : `Protect ${label}. Each device gets a share of the stock, so two offline devices cannot take the same goods.`,
+          ? formatMessage("catalogue:endProtectionItem", { item: label })
+          : formatMessage("catalogue:protectEachDeviceGets", { item: label }),
         fields: [NOTE_FIELD],
       },
     ),
@@ -73,21 +71,21 @@ function createItemActions(entry) {
 function createAdminButtons() {
   return [
     createOperationButton(
-      "Add an item",
+      formatMessage("catalogue:addItem"),
       { type: "item.set" },
       {
-        title: "Add an item. Once there is a catalogue, new stock must be of its items.",
-        fields: [{ name: "item", label: "Code" }, ...listItemFields({})],
+        title: formatMessage("catalogue:addItemOnceThere"),
+        fields: [{ name: "item", label: formatMessage("catalogue:code") }, ...listItemFields({})],
         findWarning: async ({ item, name, barcode }) =>
           (await findCatalogueItem(item))
-            ? `This replaces the item ${isolateName(item)}.`
+            ? formatMessage("catalogue:replacesItem", { item: isolateName(item) })
             : [await checkSecondCode(item, name), await checkBarcode(item, barcode)].filter(Boolean).join(" ") ||
               undefined,
         className: "primary",
       },
     ),
-    createImportButton("Import items", "items", "code, name, unit and barcode"),
-    createImportButton("Import sites", "sites", "code and name"),
+    createImportButton(formatMessage("catalogue:importItems"), "items", formatMessage("catalogue:codeNameUnitBarcode")),
+    createImportButton(formatMessage("catalogue:importSites"), "sites", formatMessage("catalogue:codeName")),
   ];
 }
 
@@ -101,13 +99,18 @@ export async function renderCatalogue({ search, after, limit }, status) {
   const isAdmin = canAdminister(status);
   const tableRows = rows.map((row) => {
     const { item, name, unit, barcode } = row.value;
-    const state = createElement("div", {}, row.value.protected ? "Protected " : "", createRowBadge(row));
+    const state = createElement(
+      "div",
+      {},
+      row.value.protected ? `${formatMessage("catalogue:protected")} ` : "",
+      createRowBadge(row),
+    );
     return {
       key: row.key,
       cells: [
-        addDetail(name ?? item, name && name !== item ? item : ""),
-        unit ?? "",
-        barcode ?? "",
+        addDetail(createName(name ?? item), name && name !== item ? isolateName(item) : ""),
+        createName(unit ?? ""),
+        createName(barcode ?? ""),
         state,
         isAdmin ? createItemActions(row.value) : "",
       ],
@@ -116,12 +119,22 @@ export async function renderCatalogue({ search, after, limit }, status) {
   const elements = [
     createActions(
       ...(isAdmin ? createAdminButtons() : []),
-      createImportButton("Import opening stock", "stock", "site, item, lot, expiry and quantity"),
+      createImportButton(
+        formatMessage("catalogue:importOpeningStock"),
+        "stock",
+        formatMessage("catalogue:siteItemLotExpiry"),
+      ),
     ),
     createTable(
-      ["Item", "Unit", "Barcode", "State", ""],
+      [
+        formatMessage("common:item"),
+        formatMessage("common:unit"),
+        formatMessage("common:barcode"),
+        formatMessage("common:state"),
+        "",
+      ],
       tableRows,
-      search ? "No item matches." : "There is no catalogue. An admin can import one.",
+      search ? formatMessage("catalogue:noItemMatches") : formatMessage("catalogue:thereNoCatalogueAdmin"),
     ),
   ];
   return { elements, next };

@@ -2,14 +2,24 @@
 
 import { getJson, MAX_PAGE_LIMIT } from "./api.js";
 import { getCurrentNode } from "./attempts.js";
-import { addDetail, createActions, createBadge, createButton, createElement, createTable, setKey } from "./dom.js";
+import {
+  addDetail,
+  createActions,
+  createBadge,
+  createButton,
+  createElement,
+  createName,
+  createTable,
+  setKey,
+} from "./dom.js";
 import { NOTE_FIELD } from "./fields.js";
 import { createHistoryRow, HISTORY_HEADINGS, openListDialog, readSubjects } from "./history.js";
+import { formatMessage, formatNumber } from "./i18n.js";
 /** @import {Conflict, ConflictGroup, HistoryItem, Operation, OtherChange, StockChange} from "./api.js" */
 /** @import {PageRenderer} from "./pages.js" */
 /** @import {JoinedRow} from "./views.js" */
 import { describeDetails, loadItemNames } from "./names.js";
-import { describeFailure, describeItem, describeOperation, describeReason, isolateName } from "./text.js";
+import { describeFailure, describeItem, describeOperation, describeReason, isolateName, joinClauses } from "./text.js";
 import { readBothViews } from "./views.js";
 import { loadReceiptNumbers, RECEIPT_TYPES } from "./waybills.js";
 import { createOperationButton, createWriteButton, refreshPage } from "./writes.js";
@@ -41,9 +51,9 @@ async function loadTaskTitles(conflicts) {
 /** Describes `operation`, a part of `conflict`, with the goods and titles that the node found. @param {Conflict} conflict @param {Operation} operation @returns {string} */
 function describeConflict(conflict, operation = conflict.operation, unusedGoods = [...conflict.goods]) {
   if (operation.type === "batch") {
-    return operation.operations
-      .map((/** @type {Operation} */ part) => describeConflict(conflict, part, unusedGoods))
-      .join("; ");
+    return joinClauses(
+      operation.operations.map((/** @type {Operation} */ part) => describeConflict(conflict, part, unusedGoods)),
+    );
   }
   const goods =
     unusedGoods[0]?.type === operation.type
@@ -59,13 +69,13 @@ function createCompetitorTable(conflict, page) {
     const operation = { title: findTaskTitle(conflict, entry.operation), ...entry.operation };
     return createHistoryRow({ ...entry, operation }, page.confirmed_length);
   });
-  return createTable(HISTORY_HEADINGS, rows, "There is no competing entry.");
+  return createTable(HISTORY_HEADINGS, rows, formatMessage("conflicts:thereNoCompetingEntry"));
 }
 
 /** @param {Conflict} conflict */
 function openCompetitors(conflict) {
-  const title = `Ordered before: ${describeConflict(conflict)}`;
-  return openListDialog(title, "Older entries are not available", async (container, signal) => {
+  const title = formatMessage("conflicts:orderedBefore", { operation: describeConflict(conflict) });
+  return openListDialog(title, formatMessage("conflicts:olderEntriesNotAvailable"), async (container, signal) => {
     const items = [];
     for (let after = ""; after !== null;) {
       const page = await getJson(`/v1/conflicts/${conflict.id}/competitors`, { after }, signal);
@@ -90,7 +100,7 @@ function createReversalButtons({ operation }, page) {
     (entry) => !entry.reason && getReturnedShipment(entry.operation) === (operation.handoff ?? operation.shipment),
   );
   if (!cancellation) return [];
-  const title = "The goods did arrive: reverse the cancellation";
+  const title = formatMessage("conflicts:goodsDidArriveReverse");
   return [
     createOperationButton(title, { type: "entry.reverse", id: cancellation.id }, { title, fields: [NOTE_FIELD] }),
   ];
@@ -104,7 +114,7 @@ async function renderCompetitors(conflict, isConfirmed) {
       competitorCache.get(conflict.id) ??
       (await getJson(`/v1/conflicts/${conflict.id}/competitors`, { limit: INLINE_COMPETITOR_COUNT }));
     if (isConfirmed) competitorCache.set(conflict.id, page);
-    const moreButton = createButton("Search older entries", () => openCompetitors(conflict));
+    const moreButton = createButton(formatMessage("conflicts:searchOlderEntries"), () => openCompetitors(conflict));
     return createElement(
       "div",
       {},
@@ -113,7 +123,11 @@ async function renderCompetitors(conflict, isConfirmed) {
     );
   } catch (error) {
     // A device that started from a snapshot lacks that history, and can still correct the group.
-    return createElement("p", {}, `The competing entries are not available: ${describeFailure(error)}`);
+    return createElement(
+      "p",
+      {},
+      formatMessage("conflicts:competingEntriesNotAvailable", { cause: describeFailure(error) }),
+    );
   }
 }
 
@@ -131,12 +145,12 @@ function createConflictRow(conflict) {
     return createWriteButton(label, { title, fields: [], buildRequest });
   };
   const actions = createActions(
-    hasMovement(conflict) ? createDecisionButton("Record this one", "conflict.correct") : "",
-    createDecisionButton("Close this one", "conflict.resolve"),
+    hasMovement(conflict) ? createDecisionButton(formatMessage("conflicts:recordOne"), "conflict.correct") : "",
+    createDecisionButton(formatMessage("conflicts:closeOne"), "conflict.resolve"),
   );
   return {
     key: conflict.id,
-    cells: [addDetail(description, describeDetails(conflict.operation)), conflict.writer, actions],
+    cells: [addDetail(description, describeDetails(conflict.operation)), createName(conflict.writer), actions],
   };
 }
 
@@ -152,34 +166,45 @@ async function renderRelatedConflicts({ id, conflicts: firstConflicts, conflict_
     return refreshPage();
   };
   return [
-    createElement("h3", {}, `Rejected with it: ${(conflictCount - 1).toLocaleString()} more`),
-    createTable(["Entry", "Device", ""], conflicts.map(createConflictRow), ""),
-    conflicts.length < Math.min(conflictCount, MAX_PAGE_LIMIT) ? createButton("Show more", showMore) : "",
+    createElement("h3", {}, formatMessage("conflicts:rejectedWithMore", { quantity: conflictCount - 1 })),
+    createTable(
+      [formatMessage("common:entry"), formatMessage("common:device"), ""],
+      conflicts.map(createConflictRow),
+      "",
+    ),
+    conflicts.length < Math.min(conflictCount, MAX_PAGE_LIMIT)
+      ? createButton(formatMessage("conflicts:showMore"), showMore)
+      : "",
   ];
 }
 
 /** @param {StockChange} change */
 function createChangeRow(change) {
   const remarks = [
-    change.shortfall > 0 && `The ledger lacked ${change.shortfall.toLocaleString()}.`,
-    change.reservation_shortfall > 0 && `${change.reservation_shortfall.toLocaleString()} reserved will be missing.`,
-    change.needs_recount && "It will need a recount.",
+    change.shortfall > 0 && formatMessage("common:ledgerLacked", { shortfall: change.shortfall }),
+    change.reservation_shortfall > 0 &&
+      formatMessage("conflicts:reservedWillMissing", { reservationShortfall: change.reservation_shortfall }),
+    change.needs_recount && formatMessage("conflicts:willNeedRecount"),
   ];
-  const after = addDetail(change.quantity_after.toLocaleString(), remarks.filter(Boolean).join(" "));
+  const after = addDetail(formatNumber(change.quantity_after), remarks.filter(Boolean).join(" "));
   return {
     key: [change.site, change.item, change.lot],
-    cells: [change.site, describeItem(change), change.quantity_before.toLocaleString(), after],
+    cells: [createName(change.site), describeItem(change), formatNumber(change.quantity_before), after],
   };
 }
 
 /** @param {OtherChange} change @param {number} index */
 function createOtherChangeRow(change, index) {
   const [name, to] = [change.name, change.to].map((text) => isolateName(text ?? ""));
-  const details = { handoff: `In transit to ${to}, waybill ${name}`, loss: "Lost in transit", reservation: "Reserved" };
+  const details = {
+    handoff: formatMessage("conflicts:transitWaybill", { to, name }),
+    loss: formatMessage("conflicts:lostTransit"),
+    reservation: formatMessage("conflicts:reserved"),
+  };
   const item = addDetail(describeItem(change), details[change.kind]);
   return {
     key: index,
-    cells: [change.site, item, change.quantity_before.toLocaleString(), change.quantity_after.toLocaleString()],
+    cells: [createName(change.site), item, formatNumber(change.quantity_before), formatNumber(change.quantity_after)],
   };
 }
 
@@ -209,37 +234,52 @@ async function renderGroup({ value: group, latest, confirmed }) {
     [...group.changes, ...(group.other_changes ?? [])].some((row) => row.quantity_before !== row.quantity_after);
   const hasCount = group.conflicts.some(({ goods }) => goods.some(({ type }) => type === "stock.count"));
   if (!latest)
-    return createElement("p", {}, `Closed or regrouped: ${describeConflict(cause)} `, createBadge("tentative"));
+    return createElement(
+      "p",
+      {},
+      formatMessage("conflicts:closedOrRegrouped", { operation: describeConflict(cause) }),
+      " ",
+      createBadge("tentative"),
+    );
   const badge = createBadge(latest.conflict_count === confirmed?.conflict_count ? "confirmed" : "tentative");
   const preview = [
-    createElement("h3", {}, "If the goods did move, recording that gives"),
-    createTable(["Site", "Item", "Now", "Afterwards"], changes, "No figure changes."),
+    createElement("h3", {}, formatMessage("conflicts:ifGoodsDidMove")),
+    createTable(
+      [
+        formatMessage("common:site"),
+        formatMessage("common:item"),
+        formatMessage("conflicts:now"),
+        formatMessage("conflicts:afterwards"),
+      ],
+      changes,
+      formatMessage("conflicts:noFigureChanges"),
+    ),
     group.omitted_change_count
-      ? createElement("p", {}, `Further changes, not listed: ${group.omitted_change_count}`)
+      ? createElement(
+          "p",
+          {},
+          formatMessage("conflicts:furtherChangesNotListed", { omittedChangeCount: group.omitted_change_count }),
+        )
       : "",
-    group.needs_hub
-      ? createElement("p", {}, "These figures may lack a part of the delivery. Recording it needs a link to a hub.")
-      : "",
+    group.needs_hub ? createElement("p", {}, formatMessage("conflicts:theseFiguresMayLack")) : "",
   ];
   return createElement(
     "article",
     {},
     createElement("h2", {}, `${isolateName(cause.writer)}: ${describeConflict(cause)} `, badge),
     addDetail(
-      `The ledger rejected this because ${describeReason(cause.reason, cause.operation)}.`,
+      formatMessage("conflicts:ledgerRejectedBecause", { cause: describeReason(cause.reason, cause.operation) }),
       describeDetails(cause.operation),
     ),
-    createElement("h3", {}, "Ordered before it"),
+    createElement("h3", {}, formatMessage("conflicts:orderedBeforeLabel")),
     await renderCompetitors(cause, confirmed !== undefined),
     ...(await renderRelatedConflicts(group)),
     ...(isCorrectable ? preview : []),
-    !isCorrectable && hasCount
-      ? createElement("p", {}, "No goods moved. Count the stock again to correct its figure.")
-      : "",
+    !isCorrectable && hasCount ? createElement("p", {}, formatMessage("conflicts:noGoodsMovedCount")) : "",
     setKey(
       createActions(
-        isCorrectable ? createGroupButton("Record the movement", group, "correct") : "",
-        createGroupButton("Close without a change", group, "resolve"),
+        isCorrectable ? createGroupButton(formatMessage("conflicts:recordMovement"), group, "correct") : "",
+        createGroupButton(formatMessage("conflicts:closeWithoutChange"), group, "resolve"),
       ),
       "actions",
     ),
@@ -257,12 +297,13 @@ export async function renderConflicts(query) {
   const elements = [];
   // The node limits concurrent history searches, so the groups are read one at a time.
   for (const row of rows) elements.push(setKey(await renderGroup(row), row.key));
-  const emptyText = `There is no conflict${query.site || query.search || query.after ? " that matches" : ""}.`;
+  const emptyText =
+    query.site || query.search || query.after
+      ? formatMessage("conflicts:thereNoConflictMatches")
+      : formatMessage("conflicts:thereNoConflict");
   if (rows.length === 0) elements.push(createElement("p", {}, emptyText));
   // The tab counts the conflicts of every site.
   if (rows.length === 0 && query.site && (await getJson("/v1/conflicts", { limit: 1 })).items.length > 0)
-    elements.push(
-      createElement("p", { className: "remark" }, "The filter hides open conflicts. Clear it to see them."),
-    );
+    elements.push(createElement("p", { className: "remark" }, formatMessage("conflicts:filterHidesOpenConflicts")));
   return { elements, next };
 }

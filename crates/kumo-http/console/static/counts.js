@@ -1,9 +1,10 @@
 // Orders counts and movements: it dates a slow count, and asks whether a movement preceded the last count.
 
-/** @import {Operation, Stock} from "./api.js" */
 import { getAllItems } from "./api.js";
 import { getCurrentNode, refreshCurrentNode } from "./attempts.js";
 import { getNodeTime, measureElapsedMs } from "./clock.js";
+/** @import {Operation, Stock} from "./api.js" */
+import { formatMessage } from "./i18n.js";
 import { isSameName } from "./names.js";
 import { describeItem, describeTime, isolateName } from "./text.js";
 
@@ -130,18 +131,27 @@ export async function findCountQuestion(operations, handoff) {
   const [first, last] = [counts[0], counts[counts.length - 1]];
   const hasOneTime = first.time === last.time;
   const describeCount = (/** @type {typeof first} */ count) =>
-    `${describeItem(count)} was counted at ${isolateName(count.site)} on ${describeTime(count.time)}`;
+    formatMessage("forms:wasCounted", {
+      item: describeItem(count),
+      site: isolateName(count.site),
+      time: describeTime(count.time),
+    });
   const description = hasOneTime
     ? describeCount({ ...row, time: first.time })
-    : `${describeCount(first)}, and ${describeCount(last)}`;
-  const object = hasOneTime ? "the count" : "both counts";
-  const otherAnswer = isWholeSiteCounted ? (hasOneTime ? "Unknown" : "Between, or unknown") : "Before, or unknown";
+    : formatMessage("forms:firstAndLast", { first: describeCount(first), last: describeCount(last) });
+  const [afterLabel, beforeLabel, unknownLabel] = hasOneTime
+    ? [formatMessage("forms:afterCount"), formatMessage("forms:beforeCount"), formatMessage("forms:unknownAskRecount")]
+    : [
+        formatMessage("forms:afterBothCounts"),
+        formatMessage("forms:beforeBothCounts"),
+        formatMessage("forms:betweenOrUnknownAsk"),
+      ];
   return {
-    text: `${description}. When did these goods move?`,
+    text: formatMessage("forms:whenDidTheseGoods", { description }),
     answers: {
-      [`After ${object}`]: [],
-      ...(isWholeSiteCounted && { [`Before ${object}`]: [row.site] }),
-      [`${otherAnswer}: ask for a recount`]: null,
+      [afterLabel]: [],
+      ...(isWholeSiteCounted && { [beforeLabel]: [row.site] }),
+      [isWholeSiteCounted ? unknownLabel : formatMessage("forms:beforeOrUnknownAsk")]: null,
     },
   };
 }

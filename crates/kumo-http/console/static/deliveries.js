@@ -4,15 +4,19 @@
 import { getJson, postDraft } from "./api.js";
 import { printPage } from "./app.js";
 import { getNodeTime } from "./clock.js";
-import { addDetail, createButton, createElement, createTable, createWarning, getElement } from "./dom.js";
+import { addDetail, createButton, createElement, createName, createTable, createWarning, getElement } from "./dom.js";
 import { InputError, NOTE_FIELD } from "./fields.js";
 import { openListDialog } from "./history.js";
+import { formatMessage, locale, translateElements } from "./i18n.js";
 import {
   describeAge,
   describeFailure,
+  describeFirstOf,
   describeItem,
   describeLines,
   describeOperation,
+  describeOperator,
+  describeRoute,
   describeTime,
   isolateName,
 } from "./text.js";
@@ -28,26 +32,27 @@ import { createWriteButton } from "./writes.js";
 const MAX_NAMED_WRITER_COUNT = 10;
 const DAY_MS = 86_400_000;
 const PAGE_LIMIT = 50;
-/** @type {Record<string, string>} */
-const ENTRY_LABELS = { closure: "closed as short by ", return: "taken back by " };
 
 /** Returns the body of the node's page `html`, and a button that prints it. @param {string} html @param {AbortSignal} signal That of its dialog. */
 export function createPrintout(html, signal) {
   // The node has escaped every name. The policy forbids the page's inline style, so only its body is parsed.
   const [page] = new DOMParser().parseFromString(html.slice(html.indexOf("<body")), "text/html").body.children;
+  translateElements(page);
   const printContent = () => {
     getElement("printout").replaceChildren(page.cloneNode(true));
     printPage();
   };
   signal.addEventListener("abort", () => getElement("printout").replaceChildren());
-  return { page, printButton: createButton("Print", printContent, "primary") };
+  return { page, printButton: createButton(formatMessage("common:print"), printContent, "primary") };
 }
 
 /** @param {string} [dispatchedOn] */
 export function describeDispatchAge(dispatchedOn) {
   if (!dispatchedOn) return "";
   const dayCount = Math.floor((getNodeTime() - Date.parse(dispatchedOn)) / DAY_MS);
-  return `sent ${new Intl.RelativeTimeFormat("en", { numeric: "auto" }).format(-Math.max(dayCount, 0), "day")}`;
+  return formatMessage("waybills:sentAge", {
+    age: new Intl.RelativeTimeFormat(locale, { numeric: "auto" }).format(-Math.max(dayCount, 0), "day"),
+  });
 }
 
 /** @param {Writer[]} writers */
@@ -56,15 +61,14 @@ function describeUnseenParts(writers) {
     .slice(0, MAX_NAMED_WRITER_COUNT)
     .map(
       ({ name, seconds_since_contact: seconds }) =>
-        `${isolateName(name)} (${seconds === null ? "no contact" : `last contact ${describeAge(seconds)}`})`,
+        `${isolateName(name)} (${seconds === null ? formatMessage("waybills:noContact") : formatMessage("waybills:lastContact", { age: describeAge(seconds) })})`,
     );
-  const others = writers.length > names.length ? ` and ${writers.length - names.length} more` : "";
-  return `These devices may have received parts that this one has not seen: ${names.join(", ")}${others}.`;
+  return formatMessage("waybills:theseDevicesMayReceived", { names: describeFirstOf(names, writers.length) });
 }
 
 /** @param {string} shipment @param {{item: string, lot: string}} [goods] */
 function createClosureEditor(shipment, goods) {
-  const status = createElement("div", { role: "status" }, "Reading…");
+  const status = createElement("div", { role: "status" }, formatMessage("common:reading"));
   /** @type {Operation | undefined} */
   let closure;
   const showDraft = (/** @type {{operation: Operation, unsynchronized_writers: Writer[]}} */ draft) => {
@@ -73,24 +77,26 @@ function createClosureEditor(shipment, goods) {
     const lines = operation.lines.filter(
       (/** @type {any} */ { item, lot }) => !goods || (item === goods.item && lot === goods.lot),
     );
-    if (lines.length === 0) throw new InputError("these goods are no longer in transit");
+    if (lines.length === 0) throw new InputError(formatMessage("waybills:theseGoodsNoLonger"));
     closure = { ...operation, lines };
     const loss = describeLines(lines.map((line) => ({ ...line, quantity: line.expected })));
     const advice = operation.closes
-      ? "Such a part still counts when it merges, and reduces the loss."
-      : "Connect them first.";
+      ? formatMessage("waybills:suchPartStillCounts")
+      : formatMessage("waybills:connectThemFirst");
     status.replaceChildren(
-      createElement("p", {}, `${loss} will count as lost.`),
+      createElement("p", {}, formatMessage("waybills:willCountAsLost", { loss })),
       writers.length > 0 ? createElement("p", {}, `${describeUnseenParts(writers)} ${advice}`) : "",
     );
   };
   postDraft("closure", shipment)
     .then(showDraft)
     .catch((error) =>
-      status.replaceChildren(createElement("span", { role: "alert" }, `Not read: ${describeFailure(error)}.`)),
+      status.replaceChildren(
+        createElement("span", { role: "alert" }, formatMessage("common:notRead", { cause: describeFailure(error) })),
+      ),
     );
   const readValues = () => {
-    if (!closure) throw new InputError("the shipment has not been read");
+    if (!closure) throw new InputError(formatMessage("waybills:shipmentNotBeenRead"));
     return closure;
   };
   return { elements: [status], readValues };
@@ -98,8 +104,8 @@ function createClosureEditor(shipment, goods) {
 
 /** @param {string} shipment @param {string} [waybill] @param {{item: string, lot: string}} [goods] With it, only that line is closed. */
 export function createCloseButton(shipment, waybill, goods) {
-  return createWriteButton("Close as short", {
-    title: `Close waybill ${isolateName(waybill ?? shipment)} as short`,
+  return createWriteButton(formatMessage("common:closeAsShort"), {
+    title: formatMessage("waybills:closeWaybillAsShort", { waybill: isolateName(waybill ?? shipment) }),
     fields: [NOTE_FIELD],
     createEditor: () => createClosureEditor(shipment, goods),
     buildRequest: (body) => ({
@@ -112,11 +118,22 @@ export function createCloseButton(shipment, waybill, goods) {
 
 /** @param {string} site @param {string} shipment */
 function openDeliveryNote(site, shipment) {
-  return openListDialog("Delivery note", "The delivery note is not available", async (container, signal) => {
-    const { html } = await getJson("/v1/delivery-note", { site, shipment }, signal);
-    const { page, printButton } = createPrintout(html, signal);
-    container.append(createElement("div", { className: "fields" }, printButton), page);
-  });
+  return openListDialog(
+    formatMessage("waybills:deliveryNote"),
+    formatMessage("waybills:deliveryNoteNotAvailable"),
+    async (container, signal) => {
+      const { html } = await getJson("/v1/delivery-note", { site, shipment }, signal);
+      const { page, printButton } = createPrintout(html, signal);
+      container.append(createElement("div", { className: "fields" }, printButton), page);
+    },
+  );
+}
+
+/** @param {DeliveryEntry} entry */
+function describeAuthor({ writer, operator, kind }) {
+  const name = operator ? describeOperator(operator) : isolateName(writer);
+  if (kind === "closure") return formatMessage("waybills:closedAsShortBy", { name });
+  return kind === "return" ? formatMessage("waybills:takenBackBy", { name }) : name;
 }
 
 /** @param {DeliveryEntry[]} entries */
@@ -124,19 +141,22 @@ function describeEntries(entries) {
   return createElement(
     "div",
     {},
-    ...entries.map(({ time, writer, operator, kind }) =>
-      addDetail(describeTime(time), `${ENTRY_LABELS[kind] ?? ""}${isolateName(operator ?? writer)}`),
-    ),
+    ...entries.map((entry) => addDetail(describeTime(entry.time), describeAuthor(entry))),
   );
 }
 
 /** @param {DeliveryLine} line */
 function listDifferences(line) {
   const excess = line.received - (line.sent ?? line.received);
-  return Object.entries({ lost: line.lost, "too many": excess, returned: line.returned, "in transit": line.in_transit })
+  return Object.entries({ lost: line.lost, excess, returned: line.returned, inTransit: line.in_transit })
     .filter(([, quantity]) => quantity > 0)
-    .map(([label, quantity]) =>
-      createElement("div", {}, createWarning(`${quantity.toLocaleString()} ${label}`), ` ${describeItem(line)}`),
+    .map(([kind, quantity]) =>
+      createElement(
+        "div",
+        {},
+        createWarning(formatMessage(`waybills:difference.${kind}`, { quantity })),
+        ` ${describeItem(line)}`,
+      ),
     );
 }
 
@@ -144,11 +164,11 @@ function listDifferences(line) {
 function createDeliveryRow(site, { shipment, waybill, from, to, dispatches, receipts, lines }) {
   const goods = describeLines(lines.map((line) => ({ ...line, quantity: line.received })));
   const cells = [
-    addDetail(waybill ?? shipment, `${isolateName(from)} to ${isolateName(to)}`),
+    addDetail(createName(waybill ?? shipment), describeRoute(from, to)),
     describeEntries(dispatches),
     describeEntries(receipts),
     createElement("div", {}, goods, ...lines.flatMap(listDifferences)),
-    createButton("Delivery note", () => openDeliveryNote(site, shipment)),
+    createButton(formatMessage("waybills:deliveryNote"), () => openDeliveryNote(site, shipment)),
   ];
   return { key: [shipment, from, to], cells };
 }
@@ -156,8 +176,8 @@ function createDeliveryRow(site, { shipment, waybill, from, to, dispatches, rece
 /** Lists the shipments from and to `site`, from the last one that changed. @param {string} site */
 export function openDeliveries(site) {
   return openListDialog(
-    `Deliveries from and to ${isolateName(site)}`,
-    "The deliveries are not available",
+    formatMessage("waybills:deliveriesFrom", { site: isolateName(site) }),
+    formatMessage("waybills:deliveriesNotAvailable"),
     async (container, signal) => {
       /** @type {Delivery[]} */
       const deliveries = [];
@@ -167,18 +187,27 @@ export function openDeliveries(site) {
         const showNextPage = () => {
           moreButton.remove();
           return showPage(next).catch((error) =>
-            container.append(createElement("p", { role: "alert" }, `Not read: ${describeFailure(error)}.`), moreButton),
+            container.append(
+              createElement("p", { role: "alert" }, formatMessage("common:notRead", { cause: describeFailure(error) })),
+              moreButton,
+            ),
           );
         };
-        const moreButton = createButton("Show earlier ones", showNextPage);
+        const moreButton = createButton(formatMessage("waybills:showEarlierOnes"), showNextPage);
         container.replaceChildren(
           deliveries.every((delivery) => delivery.has_both_ends)
             ? ""
-            : createElement("p", {}, "No hub answered, so the other sites' entries may be missing."),
+            : createElement("p", {}, formatMessage("waybills:noHubAnsweredSo")),
           createTable(
-            ["Waybill", "Sent", "Received", "Arrived", ""],
+            [
+              formatMessage("common:waybill"),
+              formatMessage("waybills:sent"),
+              formatMessage("waybills:received"),
+              formatMessage("common:arrived"),
+              "",
+            ],
             deliveries.map((delivery) => createDeliveryRow(site, delivery)),
-            "No shipment has left or reached this site.",
+            formatMessage("waybills:noShipmentLeftOr"),
           ),
           next ? moreButton : "",
         );

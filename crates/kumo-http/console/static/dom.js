@@ -4,6 +4,16 @@ import { formatMessage, formatNumber } from "./i18n.js";
 
 /** @typedef {Node | string} Child */
 
+/** The cells that are wider in the narrow layout, by their heading. */
+const COLUMN_WIDTHS = new Map([
+  ["", "row"],
+  [formatMessage("common:entry"), "row"],
+  [formatMessage("stock:task"), "row"],
+  [formatMessage("forms:write"), "row"],
+  [formatMessage("common:item"), "item"],
+  [formatMessage("common:barcode"), "barcode"],
+]);
+
 /**
  * @template {keyof HTMLElementTagNameMap} Tag
  * @param {Tag} tag
@@ -100,6 +110,7 @@ export function createTable(headings, rows, emptyText) {
     const cell = createElement("td", {}, content);
     // The narrow layout shows the heading in each cell.
     cell.dataset.heading = headings[index];
+    if (COLUMN_WIDTHS.has(headings[index])) cell.dataset.width = COLUMN_WIDTHS.get(headings[index]);
     return cell;
   };
   const headingRow = createElement("tr", {}, ...headings.map((heading) => createElement("th", {}, heading)));

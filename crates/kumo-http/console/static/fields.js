@@ -1,10 +1,11 @@
 // The input fields of a write dialog.
 
-/** @import {NameKind} from "./names.js" */
 import { getLatestTime } from "./clock.js";
 import { createElement, getElement, readForm } from "./dom.js";
+/** @import {NameKind} from "./names.js" */
+import { formatMessage } from "./i18n.js";
 import { completeItemName, trimName } from "./names.js";
-import { parseQuantity } from "./text.js";
+import { describeSeparator, parseQuantity } from "./numbers.js";
 
 /**
  * @typedef {object} Field
@@ -21,22 +22,27 @@ import { parseQuantity } from "./text.js";
 const MAX_CLOCK_DIFFERENCE_MS = 3 * 60_000;
 
 /** @type {Field} */
-export const QUANTITY_FIELD = { name: "quantity", label: "Quantity", minimum: 1 };
+export const QUANTITY_FIELD = { name: "quantity", label: formatMessage("common:quantity"), minimum: 1 };
 /** @type {Field} */
-export const NOTE_FIELD = { name: "note", label: "Note", isOptional: true };
+export const NOTE_FIELD = { name: "note", label: formatMessage("common:note"), isOptional: true };
 /** @type {Field} */
-export const SITE_FIELD = { name: "site", label: "Site", nameKind: "site", filterName: "site" };
+export const SITE_FIELD = { name: "site", label: formatMessage("common:site"), nameKind: "site", filterName: "site" };
 /** @type {Field} */
-export const ITEM_FIELD = { name: "item", label: "Item", nameKind: "item" };
+export const ITEM_FIELD = { name: "item", label: formatMessage("common:item"), nameKind: "item" };
 /** @type {Field} */
-export const LOT_FIELD = { name: "lot", label: "Lot", isOptional: true };
+export const LOT_FIELD = { name: "lot", label: formatMessage("common:lot"), isOptional: true };
 
 /** @type {Field} */
-export const EXPIRY_FIELD = { name: "expires_on", label: "Expires on", isOptional: true, type: "date" };
+export const EXPIRY_FIELD = {
+  name: "expires_on",
+  label: formatMessage("common:expires"),
+  isOptional: true,
+  type: "date",
+};
 /** @type {Field} */
 export const TIME_FIELD = {
   name: "occurred_at",
-  label: "Time, if earlier than now",
+  label: formatMessage("forms:timeIfEarlierThan"),
   isOptional: true,
   type: "datetime-local",
 };
@@ -63,22 +69,26 @@ export function createField({ name, label, value = "", isOptional = false, minim
     input.oninput = () => {
       const quantity = parseQuantity(input.value.trim());
       const isValid = Number.isSafeInteger(quantity) && quantity >= minimum;
-      input.setCustomValidity(isValid ? "" : `Enter a whole number from ${minimum}, in up to 15 digits.`);
+      input.setCustomValidity(
+        isValid ? "" : describeSeparator(input.value) || formatMessage("forms:enterWholeNumberFrom", { minimum }),
+      );
     };
   }
   if (type) input.type = type;
+  // A name or a note keeps its own direction.
+  else if (minimum === undefined) input.dir = "auto";
   if (type === "checkbox") return createElement("label", { className: "choice" }, input, label);
   if (type === "datetime-local") {
     input.oninput = () => {
       const isValid =
         input.value === "" || new Date(input.value).getTime() <= getLatestTime() + MAX_CLOCK_DIFFERENCE_MS;
-      input.setCustomValidity(isValid ? "" : "Enter a time that is not in the future.");
+      input.setCustomValidity(isValid ? "" : formatMessage("forms:enterTimeNotFuture"));
     };
   }
   if (nameKind === "item" || name === "barcode") input.onkeydown = focusNextInput;
   if (nameKind === "item") completeItemName(input);
   if (nameKind) input.setAttribute("list", `${nameKind}-names`);
-  return createElement("label", {}, isOptional ? `${label} (optional)` : label, input);
+  return createElement("label", {}, isOptional ? formatMessage("forms:optionalLabel", { label }) : label, input);
 }
 
 /** Returns the values of the fields that are not empty. @param {HTMLElement} form @param {Field[]} fields */

@@ -1,12 +1,13 @@
 // The dialog that has the node read a CSV file or a workbook, and the imports that use it.
 
-/** @import {Operation} from "./api.js" */
-/** @import {Field} from "./fields.js" */
-import { ApiError, postDraft, postJson } from "./api.js";
+import { postDraft, postJson } from "./api.js";
 import { isRefusal } from "./attempts.js";
 import { createActions, createButton, createElement, createTable } from "./dom.js";
 import { createField, readFields } from "./fields.js";
 import { openListDialog } from "./history.js";
+/** @import {Operation} from "./api.js" */
+/** @import {Field} from "./fields.js" */
+import { formatMessage } from "./i18n.js";
 import { requireSignIn } from "./signin.js";
 import { describeFailure, describeMessage, describeOperation } from "./text.js";
 import { refreshPage } from "./writes.js";
@@ -17,12 +18,12 @@ const IMPORT_TIMEOUT_MS = 300_000;
 const PREVIEW_ROW_COUNT = 20;
 /** Each is shown once the node's message asks for the command's flag of the same name. @type {Field[]} */
 const OPTION_FIELDS = [
-  { name: "site", label: "Site", nameKind: "site" },
-  { name: "counted_at", label: "Time of the count", type: "datetime-local" },
-  { name: "sheet", label: "Worksheet" },
-  { name: "date_order", label: "Date order: dmy or mdy" },
-  { name: "decimal_separator", label: "Decimal separator" },
-  { name: "encoding", label: "Encoding" },
+  { name: "site", label: formatMessage("common:site"), nameKind: "site" },
+  { name: "counted_at", label: formatMessage("catalogue:timeCount"), type: "datetime-local" },
+  { name: "sheet", label: formatMessage("catalogue:worksheet") },
+  { name: "date_order", label: formatMessage("catalogue:dateOrderDmyOr") },
+  { name: "decimal_separator", label: formatMessage("catalogue:decimalSeparator") },
+  { name: "encoding", label: formatMessage("catalogue:encoding") },
 ];
 
 /**
@@ -33,9 +34,9 @@ const OPTION_FIELDS = [
  */
 export function openFileDialog(title, hint, route, renderDraft) {
   return openListDialog(title, "", async (container) => {
-    const fileInput = createElement("input", { type: "file", ariaLabel: "CSV or .xlsx file" });
+    const fileInput = createElement("input", { type: "file", ariaLabel: formatMessage("catalogue:csvOrXlsxFile") });
     const labels = OPTION_FIELDS.map((field) => Object.assign(createField(field), { hidden: true }));
-    const checkButton = createElement("button", { hidden: true }, "Check again");
+    const checkButton = createElement("button", { hidden: true }, formatMessage("catalogue:checkAgain"));
     const form = createElement(
       "form",
       { noValidate: true },
@@ -52,12 +53,12 @@ export function openFileDialog(title, hint, route, renderDraft) {
         message = message.replaceAll(`pass ${flag}`, `fill in ${flag}`).replaceAll(flag, `“${label}”`);
       }
       checkButton.hidden = false;
-      return createElement("p", { role: "alert" }, `The file is not read: ${message}.`);
+      return createElement("p", { role: "alert" }, formatMessage("catalogue:fileNotRead", { cause: message }));
     };
     const checkFile = async () => {
       if (!fileInput.files?.length) return;
       // A late response to an earlier file fills an element that is no longer shown.
-      const result = createElement("div", {}, "Reading…");
+      const result = createElement("div", {}, formatMessage("common:reading"));
       container.lastElementChild?.replaceWith(result);
       try {
         const draft = await postDraft(route, fileInput.files[0], readFields(form, OPTION_FIELDS));
@@ -89,7 +90,9 @@ export function openFileDialog(title, hint, route, renderDraft) {
 
 /** @param {{warnings: string[]}} draft */
 export function renderWarnings({ warnings }) {
-  return warnings.map((warning) => createElement("p", { className: "remark" }, `Note: ${describeMessage(warning)}.`));
+  return warnings.map((warning) =>
+    createElement("p", { className: "remark" }, formatMessage("common:noteCause", { cause: describeMessage(warning) })),
+  );
 }
 
 /** Returns the result for the user. An import needs no idempotency key, since it adds nothing twice. @param {ImportDraft} draft */
@@ -97,12 +100,11 @@ async function saveImport({ operations, row_numbers: rowNumbers }) {
   try {
     await postJson("/v1/operations?bulk=true", { entries: operations }, undefined, IMPORT_TIMEOUT_MS);
     await refreshPage();
-    return "The file is imported.";
+    return formatMessage("catalogue:fileImported");
   } catch (error) {
-    if (!isRefusal(error))
-      return `The result is unknown: ${describeFailure(error)}. Select the file again; nothing is imported twice.`;
-    const row = error instanceof ApiError && error.line ? `row ${rowNumbers[error.line - 1]}` : "";
-    return `Nothing is imported: ${describeMessage(error.message).replace(/^line \d+/, row)}.`;
+    if (!isRefusal(error)) return formatMessage("catalogue:resultUnknownSelectFile", { cause: describeFailure(error) });
+    const message = error.message.replace(/^line \d+/, error.line ? `row ${rowNumbers[error.line - 1]}` : "");
+    return formatMessage("catalogue:nothingImported", { cause: describeMessage(message, error.code) });
   }
 }
 
@@ -112,14 +114,14 @@ function renderImport(draft) {
   const summary = createElement(
     "p",
     { role: "status" },
-    `New or changed rows: ${(rowCount - skippedCount).toLocaleString()}. Already imported: ${skippedCount.toLocaleString()}.`,
+    formatMessage("catalogue:newOrChangedRows", { changedCount: rowCount - skippedCount, skippedCount }),
   );
   const button = createButton(
-    "Import",
+    formatMessage("catalogue:import"),
     async () => {
       if (!(await requireSignIn())) return;
       button.remove();
-      summary.textContent = "Importing…";
+      summary.textContent = formatMessage("catalogue:importing");
       summary.textContent = await saveImport(draft);
     },
     "primary",
@@ -128,17 +130,20 @@ function renderImport(draft) {
   const rows = indexes.slice(0, PREVIEW_ROW_COUNT).map((index) => ({
     key: index,
     cells: [
-      `Row ${rowNumbers[index]}: ${describeOperation(operations[index].operations?.at(-1) ?? operations[index])}`,
+      formatMessage("catalogue:rowRow", {
+        row: rowNumbers[index],
+        operation: describeOperation(operations[index].operations?.at(-1) ?? operations[index]),
+      }),
     ],
   }));
   return operations.length === 0
     ? [summary]
-    : [summary, createActions(button), createTable(["First changes"], rows, "")];
+    : [summary, createActions(button), createTable([formatMessage("catalogue:firstChanges")], rows, "")];
 }
 
 /** @param {string} label @param {"items" | "sites" | "stock"} kind @param {string} columns */
 export function createImportButton(label, kind, columns) {
   return createButton(label, () =>
-    openFileDialog(label, `Select a CSV or .xlsx file with the columns ${columns}.`, `import/${kind}`, renderImport),
+    openFileDialog(label, formatMessage("catalogue:selectCsvOrXlsx", { columns }), `import/${kind}`, renderImport),
   );
 }

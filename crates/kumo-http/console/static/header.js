@@ -6,8 +6,10 @@ import { ApiError, hasToken } from "./api.js";
 import { OWNER_ACCESS } from "./app.js";
 import { getElement } from "./dom.js";
 import { renderMerges } from "./fleet.js";
+import { formatMessage, formatTime } from "./i18n.js";
+import { translateMessage } from "./node_messages.js";
 import { patchChildren } from "./redraw.js";
-import { describeAge, describeMessage, localizeTimes } from "./text.js";
+import { describeAge, describeFailure } from "./text.js";
 
 const MIN_SHOWN_LAG_ENTRIES = 1000;
 
@@ -18,7 +20,7 @@ let pageNotice = "";
 let lastResponseTime;
 
 function updateNotice() {
-  const text = localizeTimes([...statusNotices, pageNotice].filter(Boolean).join(" "));
+  const text = [...statusNotices, pageNotice].filter(Boolean).join(" ");
   setText("notice", text);
   getElement("notice").hidden = text === "";
 }
@@ -31,31 +33,33 @@ function setText(id, text) {
 /** A smaller lag passes within seconds, and would only make the header flicker. @param {Status} status */
 function describeLag({ lag_entry_count: count, decided_entry_count: decidedCount, reported_holds: holds }) {
   const isShown = count >= MIN_SHOWN_LAG_ENTRIES || (count > 0 && decidedCount + holds.length > 0);
-  return isShown ? ` · Figures are ${count.toLocaleString()} ${count === 1 ? "entry" : "entries"} behind the hubs` : "";
+  return isShown ? formatMessage("shell:lag", { count }) : "";
 }
 
 /** @param {Status} status */
 export function showStatus(status) {
   lastResponseTime = new Date();
   const seconds = status.seconds_since_hub_contact;
-  const contact = seconds === null ? "No hub reached since start" : `Last reached a hub ${describeAge(seconds)}`;
+  const contact =
+    seconds === null
+      ? formatMessage("shell:noHubReachedSince")
+      : formatMessage("shell:lastReachedHub", { age: describeAge(seconds) });
   const count = status.own_unconfirmed_count;
   getElement("login").hidden = true;
   getElement("workspace").hidden = status.state !== "ready";
   setText("node-name", status.name ?? "");
   setText(
     "connection",
-    `${contact} · ${count.toLocaleString()} unconfirmed ${count === 1 ? "write" : "writes"} of this device${describeLag(status)}`,
+    [contact, formatMessage("shell:unconfirmedWrites", { count }), describeLag(status)].filter(Boolean).join(" · "),
   );
   patchChildren(getElement("merges"), renderMerges(status.merges));
   showHubAlert(status);
   const wait = status.confirmation_wait;
   statusNotices = [
-    status.state === "ready" ? "" : "This device is catching up, and shows figures once it has.",
-    wait ? `Writes are saved here, and their confirmation is waiting: ${wait}.` : "",
-    ...status.problems,
-    ...status.notices,
-    ...status.warnings.map((warning) => `Warning: ${warning}.`),
+    status.state === "ready" ? "" : formatMessage("shell:deviceCatchingUpShows"),
+    wait ? formatMessage("shell:writesSavedHereTheir", { cause: translateMessage(wait) }) : "",
+    ...[...status.problems, ...status.notices].map((text) => translateMessage(text)),
+    ...status.warnings.map((warning) => formatMessage("shell:warningWarning", { warning: translateMessage(warning) })),
   ];
   updateNotice();
 }
@@ -68,23 +72,25 @@ export function showStatusFailure(error) {
     getElement("workspace").hidden = true;
     setText(
       "login-error",
-      hasToken() ? `This token is wrong: the node refused it. To get one, open ${OWNER_ACCESS}.` : "",
+      hasToken() ? formatMessage("shell:tokenWrongNodeRefused", { ownerAccess: OWNER_ACCESS }) : "",
     );
-    statusNotices = ["Enter this node's API token."];
+    statusNotices = [formatMessage("shell:enterNodeApiToken")];
   } else {
-    const cause = error instanceof ApiError ? error.message : "The kumo node does not answer";
-    statusNotices = [`${cause}. The figures may be out of date.`];
+    const cause =
+      error instanceof ApiError ? translateMessage(error.message, error.code) : formatMessage("shell:kumoNodeDoesNot");
+    statusNotices = [formatMessage("shell:figuresMayOutDate", { cause })];
   }
   getElement("merges").replaceChildren();
   pageNotice = "";
-  const since = lastResponseTime ? ` since ${lastResponseTime.toLocaleString()}` : "";
-  setText("connection", needsToken ? "" : `No status from this node${since}`);
+  const text = lastResponseTime
+    ? formatMessage("shell:noStatusFromNode", { time: formatTime(lastResponseTime.getTime()) })
+    : formatMessage("shell:noStatusFromNodeLabel");
+  setText("connection", needsToken ? "" : text);
   updateNotice();
 }
 
 /** @param {unknown} error The failure to read the selected page, or null after a success. */
 export function showPageFailure(error) {
-  const cause = error instanceof Error ? describeMessage(error.message) : "";
-  pageNotice = error ? `This page could not be updated, and may be out of date: ${cause}` : "";
+  pageNotice = error ? formatMessage("shell:pageCouldNotUpdated", { cause: describeFailure(error) }) : "";
   updateNotice();
 }

@@ -1,7 +1,5 @@
 // The history page, and the stock card of one item at one site.
 
-/** @import {HistoryItem, Operation} from "./api.js" */
-/** @import {PageRenderer} from "./pages.js" */
 import { ApiError, getAllItems, getJson, readOperation } from "./api.js";
 import { isCountLine, orderCardLines } from "./card_order.js";
 import {
@@ -11,10 +9,14 @@ import {
   createButton,
   createDialog,
   createElement,
+  createName,
   createTable,
   createWarning,
 } from "./dom.js";
 import { createField, ITEM_FIELD, readFields, SITE_FIELD } from "./fields.js";
+/** @import {HistoryItem, Operation} from "./api.js" */
+/** @import {PageRenderer} from "./pages.js" */
+import { formatMessage, formatNumber } from "./i18n.js";
 import { createMistakeActions } from "./mistakes.js";
 import { describeDetails, findCatalogueItem, loadItemNames, resolveItem } from "./names.js";
 import { createOutcome } from "./receipts.js";
@@ -53,58 +55,74 @@ import { openDialog } from "./writes.js";
  * @typedef {{site: string, item: string, flaggedBy?: string, isProtected: boolean, createLineActions: (line: CardLine) => Node | string}} CardOptions
  */
 
-export const HISTORY_HEADINGS = ["Entry", "Device", "Device's time", "State", "Outcome"];
+export const HISTORY_HEADINGS = [
+  formatMessage("common:entry"),
+  formatMessage("common:device"),
+  formatMessage("common:deviceTime"),
+  formatMessage("common:state"),
+  formatMessage("common:outcome"),
+];
 const CARD_PAGE_LINE_COUNT = 50;
 const OUTFLOW_TYPES = ["stock.issue", "stock.move", "handoff.offer", "shipment.dispatch"];
 /** @type {Record<string, string>} */
 const MOVEMENT_LABELS = {
-  "stock.receive": "Received",
-  "stock.issue": "Issued",
-  "stock.move": "Moved",
-  "stock.adjust": "Adjusted",
-  "stock.count": "Counted",
-  "handoff.offer": "Sent",
-  "handoff.accept": "Accepted",
-  "handoff.cancel": "Returned",
-  "shipment.dispatch": "Sent",
-  "shipment.receive": "Received",
-  "conflict.correct": "Corrected",
-  "conflict.resolve": "Reversed",
-  "entry.reverse": "Reversed",
-  "entry.amend": "Amended",
-  "stock.unexplained": "Not explained by history",
-  "stock.carried_forward": "Carried forward: older entries need a link to a hub",
-  "stock.shortfall": "Left without a recorded receipt",
+  "stock.receive": formatMessage("history:received"),
+  "stock.issue": formatMessage("history:issued"),
+  "stock.move": formatMessage("history:moved"),
+  "stock.adjust": formatMessage("history:adjusted"),
+  "stock.count": formatMessage("history:counted"),
+  "handoff.offer": formatMessage("history:sent"),
+  "handoff.accept": formatMessage("history:accepted"),
+  "handoff.cancel": formatMessage("history:returned"),
+  "shipment.dispatch": formatMessage("history:sent"),
+  "shipment.receive": formatMessage("history:received"),
+  "conflict.correct": formatMessage("history:corrected"),
+  "conflict.resolve": formatMessage("history:reversed"),
+  "entry.reverse": formatMessage("history:reversed"),
+  "entry.amend": formatMessage("history:amended"),
+  "stock.unexplained": formatMessage("history:notExplainedByHistory"),
+  "stock.carried_forward": formatMessage("history:carriedForwardOlderEntries"),
+  "stock.shortfall": formatMessage("history:leftWithoutRecordedReceipt"),
 };
+/** The reasons that the console and the imports write. Any other is a user's text. */
+const REASON_LABELS = new Map([
+  ["expired", formatMessage("history:expired")],
+  ["damaged", formatMessage("history:damaged")],
+]);
 /** The subjects of each entry that has been shown, by its id. @type {Map<string, Record<string, Operation>>} */
 const subjectCache = new Map();
 
 /** @param {CardLine} line @param {number} index @param {CardOptions} options */
 function createCardRow(line, index, { flaggedBy, createLineActions }) {
-  const direction = line.change < 0 ? "to" : "from";
-  const otherSite = line.other_site && !line.amends ? ` ${direction} ${isolateName(line.other_site)}` : "";
-  const lot = line.lot ? ` (lot ${isolateName(line.lot)})` : "";
-  const counted = line.counted === undefined ? "" : ` ${line.counted.toLocaleString()}`;
+  const site = isolateName(line.other_site ?? "");
+  const otherSite =
+    site && !line.amends
+      ? line.change < 0
+        ? formatMessage("history:toSite", { site })
+        : formatMessage("history:fromSite", { site })
+      : "";
+  const lot = line.lot && formatMessage("history:lotLot", { lot: isolateName(line.lot) });
+  const counted = line.counted === undefined ? "" : formatNumber(line.counted);
   const surplus = isCountLine(line) ? line.lot_balance - (line.counted ?? 0) : 0;
   const numbers = line.shipment ? [paperNumbers.get(line.shipment), line.shipment].filter(Boolean) : [];
   const details = [
-    numbers.length > 0 && `Waybill ${numbers.map((number) => isolateName(number)).join(" · ")}`,
-    isolateName(line.reason),
+    numbers.length > 0 &&
+      formatMessage("history:waybillNumbers", { numbers: numbers.map((number) => isolateName(number)).join(" · ") }),
+    line.reason && (REASON_LABELS.get(line.reason) ?? isolateName(line.reason)),
     describeNotes(line),
-    line.corrected_by && "Recorded by a correction",
-    surplus !== 0 &&
-      `The balance differs from the count by ${describeChange(surplus)}, because entries are not listed in the order of their movements`,
+    line.corrected_by && formatMessage("history:recordedByCorrection"),
+    surplus !== 0 && formatMessage("history:balanceDiffersFromCount", { change: describeChange(surplus) }),
   ];
   const label = addDetail(
-    `${MOVEMENT_LABELS[line.type] ?? line.type}${counted}${otherSite}${lot}`,
+    [MOVEMENT_LABELS[line.type] ?? line.type, counted, otherSite, lot].filter(Boolean).join(" "),
     details.filter(Boolean).join(" · "),
   );
-  if (line.id === flaggedBy) label.append(createWarning("caused the recount"));
+  if (line.id === flaggedBy) label.append(createWarning(formatMessage("history:causedRecount")));
   const cells = [
     label,
     describeChange(line.change),
-    createElement("span", { className: "figure" }, `${line.balance.toLocaleString()} `, createBadge(line.status)),
-    line.writer,
+    createElement("span", { className: "figure" }, `${formatNumber(line.balance)} `, createBadge(line.status)),
+    createName(line.writer),
     line.time && describeTime(line.time),
     createLineActions(line),
   ];
@@ -132,9 +150,16 @@ async function showCardLines(container, lines, lineCount, options) {
     lines.slice(0, lineCount).map((line) => ({ ...line, from: getSource(line), item: options.item })),
   );
   const rows = lines.slice(0, lineCount).map((line, index) => createCardRow(line, index, options));
-  const headings = ["Entry", "Change", "Balance of all lots", "Device", "Device's time", ""];
-  const table = createTable(headings, rows, "This stock has never changed.");
-  const moreButton = createButton("Show older", () =>
+  const headings = [
+    formatMessage("common:entry"),
+    formatMessage("history:change"),
+    formatMessage("history:balanceAllLots"),
+    formatMessage("common:device"),
+    formatMessage("common:deviceTime"),
+    "",
+  ];
+  const table = createTable(headings, rows, formatMessage("history:stockNeverChanged"));
+  const moreButton = createButton(formatMessage("history:showOlder"), () =>
     showCardLines(container, lines, lineCount + CARD_PAGE_LINE_COUNT, options),
   );
   patchChildren(container, lineCount < lines.length ? [table, moreButton] : [table]);
@@ -149,10 +174,10 @@ async function showCardLines(container, lines, lineCount, options) {
  */
 export async function openListDialog(title, failureText, fillContainer) {
   const request = new AbortController();
-  const [container, progress] = [createElement("div"), createElement("p", {}, "Loading…")];
+  const [container, progress] = [createElement("div"), createElement("p", {}, formatMessage("history:loading"))];
   const dialog = createDialog(
     createElement("h2", {}, title),
-    createActions(createButton("Close", () => dialog.close())),
+    createActions(createButton(formatMessage("common:close"), () => dialog.close())),
     container,
     progress,
   );
@@ -169,8 +194,8 @@ export async function openListDialog(title, failureText, fillContainer) {
 
 /** @param {string} site @param {string} item @param {string} [flaggedBy] */
 function openStockCard(site, item, flaggedBy) {
-  const title = `Stock card of ${isolateName(item)} at ${isolateName(site)}`;
-  return openListDialog(title, "The stock card is not available", async (container, signal) => {
+  const title = formatMessage("history:stockCard", { item: isolateName(item), site: isolateName(site) });
+  return openListDialog(title, formatMessage("history:stockCardNotAvailable"), async (container, signal) => {
     const [lines, entry] = await Promise.all([
       getAllItems("/v1/stock-card", { site, item }, signal).then(orderCardLines),
       findCatalogueItem(item),
@@ -183,12 +208,17 @@ function openStockCard(site, item, flaggedBy) {
       openStockCard(site, item, flaggedBy);
     };
     const createLineActions = (/** @type {CardLine} */ line) => {
-      if (reversedIds.has(line.id) && !line.reverses) return createWarning("reversed");
+      if (reversedIds.has(line.id) && !line.reverses) return createWarning(formatMessage("history:isReversed"));
       const amendments = lines.filter(({ amends, lot }) => amends === line.id && lot === line.lot);
       const change = amendments.reduce((sum, amendment) => sum + amendment.change, line.change);
       const actions = createMistakeActions({ ...line, change }, { site, item, lines }, reopenCard);
       if (change === line.change) return actions;
-      return createElement("div", {}, createWarning(`amended to ${Math.abs(change).toLocaleString()}`), actions);
+      return createElement(
+        "div",
+        {},
+        createWarning(formatMessage("history:amendedQuantity", { quantity: Math.abs(change) })),
+        actions,
+      );
     };
     const options = { site, item, flaggedBy, isProtected: entry?.protected ?? false, createLineActions };
     await showCardLines(container, [...lines].reverse(), CARD_PAGE_LINE_COUNT, options);
@@ -197,7 +227,7 @@ function openStockCard(site, item, flaggedBy) {
 
 /** @param {string} site @param {string} item @param {string} [flaggedBy] The id of the entry to mark. */
 export function createStockCardButton(site, item, flaggedBy) {
-  return createButton("Card", () => openStockCard(site, item, flaggedBy));
+  return createButton(formatMessage("history:card"), () => openStockCard(site, item, flaggedBy));
 }
 
 /** The stock page has no row, and so no Card button, for stock that is used up. */
@@ -208,7 +238,7 @@ export function createCardSearchButton() {
       "form",
       { className: "fields" },
       ...fields.map(createField),
-      createElement("button", {}, "Open"),
+      createElement("button", {}, formatMessage("history:open")),
     );
     form.onsubmit = async (event) => {
       event.preventDefault();
@@ -219,7 +249,9 @@ export function createCardSearchButton() {
     };
     container.append(form);
   };
-  return createButton("Find an item that is used up", () => openListDialog("Open a stock card", "", fillContainer));
+  return createButton(formatMessage("history:findItemUsedUp"), () =>
+    openListDialog(formatMessage("history:openStockCard"), "", fillContainer),
+  );
 }
 
 /** Whether `operation` has only the name or id of what it acts on. @param {Operation} operation @returns {boolean} */
@@ -250,7 +282,10 @@ export function createHistoryRow(
 ) {
   const cells = [
     addDetail(describeOperation(operation, subjectCache.get(id)), describeDetails(operation)),
-    addDetail(writer, writerKey ? `Key ${writerKey.slice(0, 8)}` : ""),
+    addDetail(
+      createName(writer),
+      writerKey ? formatMessage("history:keyWriterKey", { writerKey: isolateName(writerKey.slice(0, 8)) }) : "",
+    ),
     describeTime(timestampMs),
     createBadge(position < confirmedLength ? "confirmed" : "tentative"),
     createOutcome(reason, operation),
@@ -290,7 +325,10 @@ async function renderWriterHistory({ search, after, limit }) {
     return { elements: [await createHistoryTable(page.items, page.confirmed_length)], next: page.next };
   } catch (error) {
     if (!(error instanceof ApiError && error.code === "not_found")) throw error;
-    return { elements: [createElement("p", {}, `No device is named ${isolateName(search)}.`)], next: null };
+    return {
+      elements: [createElement("p", {}, formatMessage("history:noDeviceNamed", { search: isolateName(search) }))],
+      next: null,
+    };
   }
 }
 
@@ -299,7 +337,7 @@ async function createHistoryTable(entries, confirmedLength) {
   const operations = entries.filter(({ kind }) => kind === "operation");
   await Promise.all([loadSubjects(operations), loadItemNames(operations.map(({ operation }) => operation))]);
   const rows = operations.map((entry) => createHistoryRow(entry, confirmedLength));
-  return createTable(HISTORY_HEADINGS, rows, "This page has no operation.");
+  return createTable(HISTORY_HEADINGS, rows, formatMessage("history:pageNoOperation"));
 }
 
 /** Lists operations, newest first. The cursor is the position of the previous page's oldest entry. @type {PageRenderer} */
@@ -308,7 +346,7 @@ export async function renderHistory(query, status) {
   const { after, limit } = query;
   const end = after === "" ? status.length : Number(after);
   const page = await readHistoryBefore(end, Math.min(limit, end));
-  if (!page) return { elements: [createElement("p", {}, "This device has no older history. A hub has.")], next: null };
+  if (!page) return { elements: [createElement("p", {}, formatMessage("history:deviceNoOlderHistory"))], next: null };
   const table = await createHistoryTable([...page.items].reverse(), page.confirmed_length);
   return { elements: [table], next: page.items[0]?.position ? String(page.items[0].position) : null };
 }

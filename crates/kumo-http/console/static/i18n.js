@@ -9,7 +9,8 @@ export const LANGUAGES = {
   ar: { name: "العربية", direction: "rtl" },
 };
 const STORAGE_KEY = "kumo.language";
-const PLACEHOLDER_PATTERN = /\{(\w+)\}/g;
+export const PLACEHOLDER_PATTERN = /\{(\w+)\}/g;
+const BIDIRECTIONAL_PATTERN = /[\u0590-\u08ff\ufb1d-\ufefc\u{1e800}-\u{1efff}\p{Bidi_Control}]/u;
 
 /** @param {string} tag */
 function getPrimaryLanguage(tag) {
@@ -28,6 +29,11 @@ const pluralRules = new Intl.PluralRules(locale);
 const numberFormat = new Intl.NumberFormat(locale);
 // Packages and waybills have Gregorian dates, whatever the calendar of the locale.
 const dateFormat = new Intl.DateTimeFormat(locale, { dateStyle: "medium", calendar: "gregory", timeZone: "UTC" });
+const listFormats = {
+  conjunction: new Intl.ListFormat(locale, { type: "conjunction" }),
+  disjunction: new Intl.ListFormat(locale, { type: "disjunction" }),
+  enumeration: new Intl.ListFormat(locale, { style: "narrow" }),
+};
 const timeFormat = new Intl.DateTimeFormat(locale, { dateStyle: "medium", timeStyle: "short", calendar: "gregory" });
 
 /** Returns the messages of the language `code`, by area and name. @param {string} code @returns {Promise<Record<string, Record<string, Message>>>} */
@@ -67,14 +73,20 @@ export function formatMessage(key, values = {}) {
   });
 }
 
+/** Like a `bdi` element, within plain text: `name` and the words around it cannot reorder each other. @param {string} name */
+export function isolateName(name = "") {
+  if (!name || (direction === "ltr" && !BIDIRECTIONAL_PATTERN.test(name))) return name;
+  return `\u2068${name.replace(/[\u2066-\u2069]/g, "")}\u2069`;
+}
+
 /** @param {number} value @param {Intl.NumberFormatOptions} [options] */
 export function formatNumber(value, options) {
   return (options ? new Intl.NumberFormat(locale, options) : numberFormat).format(value);
 }
 
-/** @param {string[]} texts @param {"conjunction" | "disjunction" | "enumeration"} type In English, they join with "and", with "or", and with commas only. */
+/** @param {string[]} texts @param {keyof typeof listFormats} type In English, they join with "and", with "or", and with commas only. */
 export function formatList(texts, type = "enumeration") {
-  return new Intl.ListFormat(locale, type === "enumeration" ? { style: "narrow" } : { type }).format(texts);
+  return listFormats[type].format(texts);
 }
 
 /** @param {string | undefined} date A day as `YYYY-MM-DD`. Other text is returned as it is. */

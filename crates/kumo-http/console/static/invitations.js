@@ -4,6 +4,7 @@ import { postJson } from "./api.js";
 import { getCurrentNode } from "./attempts.js";
 import { createElement } from "./dom.js";
 import { InputError } from "./fields.js";
+import { formatList, formatMessage } from "./i18n.js";
 import { hasCatalogue, isPlausibleName, resolveSite, suggestNames } from "./names.js";
 import { describeTime, isolateName } from "./text.js";
 
@@ -11,16 +12,20 @@ const LIFETIME_SECONDS = 3600;
 
 /** @param {string} label @param {string} value */
 function createCopyField(label, value) {
-  const input = createElement("input", { readOnly: true, value, onfocus: () => input.select() });
+  const input = createElement("input", { readOnly: true, dir: "ltr", value, onfocus: () => input.select() });
   return createElement("label", {}, label, input);
 }
 
 /** Asks before a device is limited to an unknown `site`. With a catalogue, the node refuses that. @param {string} site */
 async function checkSite(site) {
   if ((await isPlausibleName("site", site)) || (await hasCatalogue("site"))) return;
-  const suggestions = suggestNames("site", site).map((name) => `“${isolateName(name)}”`);
-  const problem = `knows no site named “${isolateName(site)}”${suggestions.length > 0 ? `, but ${suggestions.join(" and ")}` : ""}`;
-  if (!confirm(`This device ${problem}. Is it a new site?`)) throw new InputError(`this device ${problem}`);
+  const names = suggestNames("site", site).map((name) =>
+    formatMessage("common:titleTitle", { title: isolateName(name) }),
+  );
+  const suggestions =
+    names.length > 0 ? formatMessage("people:butNames", { names: formatList(names, "conjunction") }) : "";
+  if (!confirm(formatMessage("people:deviceKnowsNoSite", { site: isolateName(site), suggestions })))
+    throw new InputError(formatMessage("people:deviceKnowsNoSiteNamed", { site: isolateName(site), suggestions }));
 }
 
 /** Invites a writer that is limited to its site. @param {Record<string, string>} values */
@@ -37,10 +42,14 @@ export async function createInvitation({ name, device_site: siteText }) {
     createElement(
       "p",
       { role: "status" },
-      `Anyone who sees this can join as ${isolateName(invitation.name)}, once, until ${describeTime(invitation.expires_at_ms)}. The new device must reach this one at ${invitation.addresses.join(" or ")}.`,
+      formatMessage("people:anyoneWhoSeesCan", {
+        name: isolateName(invitation.name),
+        time: describeTime(invitation.expires_at_ms),
+        addresses: formatList(invitation.addresses.map(isolateName), "disjunction"),
+      }),
     ),
-    invitation.qr_code_svg ? createElement("img", { src, alt: "QR code of the invitation" }) : "",
-    createCopyField("Link for the Android app", invitation.link),
-    createCopyField("Token for “kumo join”", invitation.token),
+    invitation.qr_code_svg ? createElement("img", { src, alt: formatMessage("people:qrCodeInvitation") }) : "",
+    createCopyField(formatMessage("people:linkAndroidApp"), invitation.link),
+    createCopyField(formatMessage("people:tokenKumoJoin"), invitation.token),
   );
 }

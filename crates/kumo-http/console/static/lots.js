@@ -1,8 +1,5 @@
 // The page of expiring lots and of recalls.
 
-/** @import {FleetMember, Handoff, Reservation, Stock} from "./api.js" */
-/** @import {CardLine} from "./history.js" */
-/** @import {PageRenderer} from "./pages.js" */
 import { getAllItems, getJson } from "./api.js";
 import { getCurrentNode, isHeld } from "./attempts.js";
 import { formatEarliestUtcDate, formatUtcDate } from "./clock.js";
@@ -12,6 +9,7 @@ import {
   createButton,
   createElement,
   createFigure,
+  createName,
   createTable,
   createWarning,
 } from "./dom.js";
@@ -27,6 +25,10 @@ import {
   TIME_FIELD,
 } from "./fields.js";
 import { openListDialog } from "./history.js";
+/** @import {FleetMember, Handoff, Reservation, Stock} from "./api.js" */
+/** @import {CardLine} from "./history.js" */
+/** @import {PageRenderer} from "./pages.js" */
+import { formatDate, formatList, formatMessage, formatNumber } from "./i18n.js";
 import { isPlausibleName, isSameName, listOwnSites, resolveItem, suggestNames } from "./names.js";
 import { renderMissingWork } from "./reports.js";
 import { canAdminister } from "./signin.js";
@@ -112,7 +114,7 @@ export async function checkOwnReservations(stock, quantity) {
   const share = rows.find(isShare);
   const reservation = rows.find((row) => !isShare(row));
   if (!reservation || quantity <= (share?.quantity ?? 0)) return undefined;
-  return `This device has reserved ${reservation.quantity.toLocaleString()} of these goods, which this issue does not use. To issue them, cancel and use Issue on the Reservations page.`;
+  return formatMessage("lots:deviceReservedTheseGoods", { quantity: reservation.quantity });
 }
 
 /** Returns a question if the site has a usable lot that expires before that of `stock`. @param {Stock} stock */
@@ -121,7 +123,10 @@ export async function checkExpiryOrder({ site, item, expires_on: expiresOn }) {
   const earliest = (await listUsableLots(site, item)).find((lot) => lot.quantity > 0 && lot.expires_on < expiresOn);
   return (
     earliest &&
-    `Lot ${isolateName(earliest.lot)} expires earlier, on ${earliest.expires_on}. Use that lot first if you can.`
+    formatMessage("lots:lotExpiresEarlierUse", {
+      lot: isolateName(earliest.lot),
+      date: formatDate(earliest.expires_on),
+    })
   );
 }
 
@@ -152,9 +157,7 @@ export async function proposeLots(site, item, quantity) {
     remainingQuantity -= addedQuantity;
   }
   if (remainingQuantity > 0)
-    throw new InputError(
-      `only ${quantity - remainingQuantity} are usable on this device; to record more, use Issue in the lot's row`,
-    );
+    throw new InputError(formatMessage("lots:onlyUsableDeviceRecord", { quantity: quantity - remainingQuantity }));
   return lots.filter((lot) => lot.quantity > 0);
 }
 
@@ -166,8 +169,9 @@ async function listKnownLots(item) {
 
 /** @param {{item: string, lot: string}} goods */
 function describeUnknownLot({ item, lot }) {
-  const subject = lot ? `no lot “${isolateName(lot)}”` : "no stock without a lot";
-  return `This device knows ${subject} of an item “${isolateName(item)}”.`;
+  return lot
+    ? formatMessage("lots:deviceKnowsNoLot", { lot: isolateName(lot), item: isolateName(item) })
+    : formatMessage("lots:deviceKnowsNoStock", { item: isolateName(item) });
 }
 
 /** Equals the node's `fold_lot`. @param {string} lot */
@@ -187,7 +191,7 @@ export async function checkLotSpellings(goods) {
     if (!lot || lots.some((name) => isSameName(name, lot))) continue;
     const other = lots.find((name) => foldLot(name) === foldLot(lot));
     if (other)
-      return `${describeItem({ item, lot })} is new, but this device knows the lot “${isolateName(other)}”. If that is the same lot, correct the spelling, so that its expiry date applies.`;
+      return formatMessage("lots:newButDeviceKnows", { item: describeItem({ item, lot }), other: isolateName(other) });
   }
   return undefined;
 }
@@ -217,46 +221,60 @@ async function listUnsynchronizedWriters() {
 /** @param {Recall} recall @param {string} tracedLot */
 function renderRecall({ stock, in_transit: handoffs, outflows, has_all_outflows: hasAllOutflows }, tracedLot) {
   const describeSpelling = (/** @type {string} */ lot) =>
-    isSameName(lot, tracedLot) ? "" : `Recorded as lot “${isolateName(lot)}”`;
+    isSameName(lot, tracedLot) ? "" : formatMessage("lots:recordedAsLot", { lot: isolateName(lot) });
   const locations = [
-    ...stock.map(({ site, lot, quantity }) => [addDetail(site, describeSpelling(lot)), quantity.toLocaleString()]),
+    ...stock.map(({ site, lot, quantity }) => [
+      addDetail(createName(site), describeSpelling(lot)),
+      formatNumber(quantity),
+    ]),
     ...handoffs.map(({ handoff, from, to, lot, quantity }) => [
       addDetail(
-        `In transit from ${isolateName(from)} to ${isolateName(to)}, waybill ${isolateName(handoff)}`,
+        formatMessage("lots:transitFromWaybill", {
+          from: isolateName(from),
+          to: isolateName(to),
+          handoff: isolateName(handoff),
+        }),
         describeSpelling(lot),
       ),
-      quantity.toLocaleString(),
+      formatNumber(quantity),
     ]),
   ];
   const recipients = outflows.map((line) => [
-    addDetail(line.site, describeSpelling(line.lot)),
-    addDetail(line.other_site ? `Sent to ${isolateName(line.other_site)}` : "Issued", describeNotes(line)),
+    addDetail(createName(line.site), describeSpelling(line.lot)),
+    addDetail(
+      line.other_site
+        ? formatMessage("lots:sentOtherSite", { otherSite: isolateName(line.other_site) })
+        : formatMessage("lots:issued"),
+      describeNotes(line),
+    ),
     createElement(
       "div",
       {},
-      `${(-line.change).toLocaleString()} `,
-      line.status === "rejected" ? createWarning("open conflict") : "",
+      `${formatNumber(-line.change)} `,
+      line.status === "rejected" ? createWarning(formatMessage("lots:openConflict")) : "",
     ),
-    line.writer,
+    createName(line.writer),
     line.time && describeTime(line.time),
   ]);
   return [
-    createElement("h3", {}, "Where it is"),
+    createElement("h3", {}, formatMessage("lots:where")),
     createTable(
-      ["Location", "Quantity"],
+      [formatMessage("lots:location"), formatMessage("common:quantity")],
       locations.map((cells, key) => ({ key, cells })),
-      "No site has this lot.",
+      formatMessage("lots:noSiteLot"),
     ),
-    createElement("h3", {}, "Who got it"),
-    createElement(
-      "p",
-      { role: "alert" },
-      hasAllOutflows ? "" : "This list is incomplete: it needs a link to a hub, and all of its data.",
-    ),
+    createElement("h3", {}, formatMessage("lots:whoGot")),
+    createElement("p", { role: "alert" }, hasAllOutflows ? "" : formatMessage("lots:listIncompleteNeedsLink")),
     createTable(
-      ["Site", "Recipient", "Quantity", "Device", "Time"],
+      [
+        formatMessage("common:site"),
+        formatMessage("lots:recipient"),
+        formatMessage("common:quantity"),
+        formatMessage("common:device"),
+        formatMessage("common:time"),
+      ],
       recipients.map((cells, key) => ({ key, cells })),
-      hasAllOutflows ? "Nothing was issued or sent." : "",
+      hasAllOutflows ? formatMessage("lots:nothingWasIssuedOr") : "",
     ),
   ];
 }
@@ -266,30 +284,38 @@ function renderRecall({ stock, in_transit: handoffs, outflows, has_all_outflows:
 /** Lists the sites whose devices may still issue the lot of `hold`. @param {{hold: string, item: string, lot: string}} hold */
 function openDelivery(hold) {
   return openListDialog(
-    `Who has received the hold of ${describeItem(hold)}`,
-    "The list is not available",
+    formatMessage("lots:whoReceivedHold", { item: describeItem(hold) }),
+    formatMessage("lots:listNotAvailable"),
     async (container, signal) => {
       /** @type {{confirmed: boolean, unanswered_hubs: string[], missing_sites: MissingSite[]}} */
       const delivery = await getJson(`/v1/holds/${encodeURIComponent(hold.hold)}/delivery`, {}, signal);
       const rows = delivery.missing_sites.map((row) => ({
         key: row.site ?? "",
         cells: [
-          row.site ?? "Unknown site",
-          `${row.received_count.toLocaleString()} of ${row.member_count.toLocaleString()}`,
-          row.missing_members.map(isolateName).join(", "),
-          row.seconds_since_contact === null ? "Never" : describeAge(row.seconds_since_contact),
+          createName(row.site ?? "") || formatMessage("lots:unknownSite"),
+          formatMessage("lots:receivedcountOfMembercount", {
+            receivedCount: row.received_count,
+            memberCount: row.member_count,
+          }),
+          formatList(row.missing_members.map(isolateName)),
+          row.seconds_since_contact === null ? formatMessage("lots:never") : describeAge(row.seconds_since_contact),
         ],
       }));
-      const hubs = delivery.unanswered_hubs.map(isolateName).join(", ");
+      const hubs = formatList(delivery.unanswered_hubs.map(isolateName));
       const warning = delivery.confirmed
-        ? hubs && `These hubs have not answered, so their sites may have it: ${hubs}.`
-        : "No hub reports the hold yet.";
+        ? hubs && formatMessage("lots:theseHubsNotAnswered", { hubs })
+        : formatMessage("lots:noHubReportsHold");
       container.append(
         createElement("p", { role: "alert" }, warning),
         createTable(
-          ["Site", "Received by", "Not yet received by", "Last contact"],
+          [
+            formatMessage("common:site"),
+            formatMessage("lots:receivedBy"),
+            formatMessage("lots:notYetReceivedBy"),
+            formatMessage("common:lastContact"),
+          ],
           rows,
-          "Every device has received it.",
+          formatMessage("lots:everyDeviceReceived"),
         ),
       );
     },
@@ -298,7 +324,7 @@ function openDelivery(hold) {
 
 /** @param {boolean} isAdmin @param {{item?: string, lot?: string}} selection */
 function openRecall(isAdmin, selection) {
-  return openListDialog("Trace or recall a lot", "", async (container, signal) => {
+  return openListDialog(formatMessage("lots:traceOrRecallLot"), "", async (container, signal) => {
     const fields = [
       { ...ITEM_FIELD, value: selection.item },
       { ...LOT_FIELD, value: selection.lot },
@@ -307,10 +333,10 @@ function openRecall(isAdmin, selection) {
       "form",
       { className: "fields" },
       ...fields.map(createField),
-      createElement("button", {}, "Trace"),
+      createElement("button", {}, formatMessage("lots:trace")),
     );
     const createSuggestion = (/** @type {{item: string, lot: string}} */ goods) =>
-      createButton(`Trace ${describeItem(goods)}`, () => {
+      createButton(formatMessage("lots:traceItem", { item: describeItem(goods) }), () => {
         /** @type {HTMLInputElement} */ for (const [name, value] of Object.entries(goods)) {
           const input = /** @type {HTMLInputElement} */ (form.elements.namedItem(name));
           input.value = value;
@@ -318,7 +344,7 @@ function openRecall(isAdmin, selection) {
         form.requestSubmit();
       });
     const showRecall = async () => {
-      const result = createElement("div", {}, "Searching…");
+      const result = createElement("div", {}, formatMessage("lots:searching"));
       container.lastElementChild?.replaceWith(result);
       try {
         const { item: text, lot = "" } = readFields(form, fields);
@@ -333,20 +359,21 @@ function openRecall(isAdmin, selection) {
         const suggestions = isEmpty ? await suggestLots(item, lot) : undefined;
         const warning = suggestions && describeUnknownLot({ item, lot });
         const holdButton = createOperationButton(
-          "Hold at every site",
+          formatMessage("lots:holdEverySite"),
           { type: "lot.hold", item, lot },
           {
-            title: `Hold ${describeItem({ item, lot })}. An offline device learns of it as soon as it has a link.`,
+            title: formatMessage("lots:holdOfflineDeviceLearns", { item: describeItem({ item, lot }) }),
             fields: [NOTE_FIELD],
             generatedField: "hold",
             className: suggestions ? "" : "primary",
-            findWarning: async () =>
-              warning && `${warning} The hold stops only goods that are recorded under that name later.`,
+            findWarning: async () => warning && formatMessage("lots:holdStopsOnlyGoods", { warning }),
             onSaved: showRecall,
           },
         );
-        const action = isAdmin ? holdButton : "An admin can put this lot on hold.";
-        const holdState = suggestions ? "This name has a hold, which stops no known goods." : createWarning("on hold");
+        const action = isAdmin ? holdButton : formatMessage("lots:adminCanPutLot");
+        const holdState = suggestions
+          ? formatMessage("lots:nameHoldWhichStops")
+          : createWarning(formatMessage("common:hold"));
         const reportedHolds = status.reported_holds.filter((/** @type {{item: string}} */ row) => row.item === item);
         const hold = createElement(
           "p",
@@ -357,7 +384,7 @@ function openRecall(isAdmin, selection) {
         result.replaceChildren(
           ...(suggestions
             ? [
-                createElement("p", { role: "alert" }, `${warning} Check the spelling.`),
+                createElement("p", { role: "alert" }, formatMessage("lots:checkSpelling", { warning })),
                 createActions(...suggestions.map(createSuggestion)),
                 ...missingWork,
                 hold,
@@ -366,7 +393,7 @@ function openRecall(isAdmin, selection) {
         );
       } catch (error) {
         result.replaceChildren(
-          createElement("p", { role: "alert" }, `The lot is not traced: ${describeFailure(error)}.`),
+          createElement("p", { role: "alert" }, formatMessage("lots:lotNotTraced", { cause: describeFailure(error) })),
         );
       }
     };
@@ -389,17 +416,21 @@ export function createReturnButton(stock) {
   const { site, item, lot, quantity } = stock;
   const offer = { type: "handoff.offer", from: site, item, lot, completed: true };
   return createOperationButton(
-    "Return",
+    formatMessage("lots:return"),
     { ...offer, ...(stock.protected && { override_escrow: true }) },
     {
-      title: `Return ${describeItem(stock)} from ${isolateName(site)}. It stays on hold at its destination.`,
-      fields: [{ ...QUANTITY_FIELD, value: quantity }, { name: "to", label: "To site", nameKind: "site" }, NOTE_FIELD],
+      title: formatMessage("lots:returnFromStaysHold", { item: describeItem(stock), site: isolateName(site) }),
+      fields: [
+        { ...QUANTITY_FIELD, value: quantity },
+        { name: "to", label: formatMessage("common:siteLabel"), nameKind: "site" },
+        NOTE_FIELD,
+      ],
       generatedField: "handoff",
       expectedReasons: ["lot_held", "lot_expired"],
       findWarning: async (values) => {
         const rows = await getAllItems("/v1/stock", { site, item });
         const onHand = rows.find((row) => row.lot === lot)?.quantity ?? 0;
-        if (values.quantity > onHand) throw new InputError(`only ${onHand} are on hand`);
+        if (values.quantity > onHand) throw new InputError(formatMessage("lots:onlyHand", { onHand }));
         return undefined;
       },
     },
@@ -409,8 +440,8 @@ export function createReturnButton(stock) {
 /** @param {Stock} stock @param {string[]} ownSites */
 export function createDisposeButton(stock, ownSites) {
   const { site, item, lot, quantity } = stock;
-  return createWriteButton("Dispose", {
-    title: `Dispose of ${describeItem({ item, lot })} at ${isolateName(site)}`,
+  return createWriteButton(formatMessage("lots:dispose"), {
+    title: formatMessage("lots:disposeItem", { item: describeItem({ item, lot }), site: isolateName(site) }),
     fields: [{ ...QUANTITY_FIELD, value: quantity }, NOTE_FIELD, TIME_FIELD],
     buildRequest: (values) => {
       const body = {
@@ -436,23 +467,23 @@ async function renderHolds(isAdmin, reportedHolds) {
   const missingHolds = reportedHolds.filter(({ hold }) => !holds.some((row) => row.hold === hold));
   const rows = [...holds, ...missingHolds].map((row) => {
     const releaseButton = createOperationButton(
-      "Release",
+      formatMessage("lots:release"),
       { type: "lot.release", hold: row.hold },
-      { title: `Release ${describeItem(row)}`, fields: [NOTE_FIELD] },
+      { title: formatMessage("lots:releaseItem", { item: describeItem(row) }), fields: [NOTE_FIELD] },
     );
     return {
       key: row.hold,
       cells: [
         describeItem(row),
         createActions(
-          createButton("Trace", () => openRecall(isAdmin, row)),
-          isAdmin ? createButton("Who has it", () => openDelivery(row)) : "",
+          createButton(formatMessage("lots:trace"), () => openRecall(isAdmin, row)),
+          isAdmin ? createButton(formatMessage("lots:who"), () => openDelivery(row)) : "",
           isAdmin && holds.includes(row) ? releaseButton : "",
         ),
       ],
     };
   });
-  return rows.length > 0 ? [createTable(["On hold at every site", ""], rows, "")] : [];
+  return rows.length > 0 ? [createTable([formatMessage("lots:holdEverySiteLabel"), ""], rows, "")] : [];
 }
 
 /** @param {number} dayCount */
@@ -461,7 +492,7 @@ function createHorizonButton(dayCount) {
     horizonInDays = dayCount;
     refreshPage();
   };
-  return Object.assign(createButton(`${dayCount} days`, selectHorizon), {
+  return Object.assign(createButton(formatMessage("lots:dayCount", { count: dayCount }), selectHorizon), {
     ariaPressed: String(dayCount === horizonInDays),
   });
 }
@@ -477,25 +508,25 @@ export async function renderLots(query, status) {
   const tableRows = rows.map(({ key, value, latest, confirmed }) => {
     const isExpired = hasExpired(value);
     const warning = isExpired
-      ? "expired"
-      : (value.expires_on ?? "9999") < formatUtcDate() && "may have expired: check the clocks";
+      ? formatMessage("lots:expired")
+      : (value.expires_on ?? "9999") < formatUtcDate() && formatMessage("lots:mayExpiredCheckClocks");
     const cells = [
-      value.site,
+      createName(value.site),
       addDetail(describeItem(value), describeProduct({ ...value, expires_on: null })),
-      createElement("div", {}, `${value.expires_on} `, warning ? createWarning(warning) : ""),
+      createElement("div", {}, `${formatDate(value.expires_on)} `, warning ? createWarning(warning) : ""),
       createFigure(latest?.quantity ?? 0, confirmed?.quantity ?? 0),
       createActions(
-        createButton("Trace", () => openRecall(isAdmin, value)),
+        createButton(formatMessage("lots:trace"), () => openRecall(isAdmin, value)),
         latest?.quantity && isExpired ? createDisposeButton(latest, ownSites) : "",
       ),
     ];
     return { key, cells };
   });
   const expiryButton = createOperationButton(
-    "Set an expiry date",
+    formatMessage("lots:setExpiryDate"),
     { type: "lot.set" },
     {
-      title: "Set the expiry date of a lot at every site",
+      title: formatMessage("lots:setExpiryDateLot"),
       fields: [ITEM_FIELD, { ...LOT_FIELD, isOptional: false }, { ...EXPIRY_FIELD, isOptional: false }],
       findWarning: async ({ item, lot }) =>
         (await listKnownLots(item)).some((name) => isSameName(name, lot))
@@ -505,13 +536,23 @@ export async function renderLots(query, status) {
   );
   const elements = [
     createActions(
-      createButton("Trace or recall a lot", () => openRecall(isAdmin, {}), "primary"),
+      createButton(formatMessage("lots:traceOrRecallLot"), () => openRecall(isAdmin, {}), "primary"),
       expiryButton,
     ),
     ...(await renderHolds(isAdmin, status.reported_holds)),
-    createElement("h2", {}, "Expired, or expiring within"),
+    createElement("h2", {}, formatMessage("lots:expiredOrExpiringWithin")),
     createActions(...HORIZONS_IN_DAYS.map(createHorizonButton)),
-    createTable(["Site", "Item", "Expires on", "On hand", ""], tableRows, "No expiring stock matches."),
+    createTable(
+      [
+        formatMessage("common:site"),
+        formatMessage("common:item"),
+        formatMessage("common:expires"),
+        formatMessage("common:hand"),
+        "",
+      ],
+      tableRows,
+      formatMessage("lots:noExpiringStockMatches"),
+    ),
   ];
   return { elements, next };
 }

@@ -1,10 +1,11 @@
 // Matches an early receipt that `shipment.join` refuses, because its lot is mistyped or it has more than was sent.
 
-/** @import {Handoff} from "./api.js" */
-/** @import {CardLine} from "./history.js" */
 import { getAllItems, readOperation } from "./api.js";
 import { InputError, NOTE_FIELD } from "./fields.js";
-import { describeItem, isolateName } from "./text.js";
+/** @import {Handoff} from "./api.js" */
+/** @import {CardLine} from "./history.js" */
+import { formatMessage } from "./i18n.js";
+import { describeGoods, isolateName } from "./text.js";
 import { RECEIPT_TYPES } from "./waybills.js";
 import { createWriteButton } from "./writes.js";
 
@@ -18,9 +19,7 @@ async function findReceiptEntry({ handoff, to, item, lot }) {
   );
   const operation = lines.length === 1 ? await readOperation(lines[0].id) : undefined;
   if (!operation || operation.operations || operation.lines?.length > 1)
-    throw new InputError(
-      "the receipt is not one entry with one line; reverse it on the item's card, and then receive this waybill",
-    );
+    throw new InputError(formatMessage("waybills:receiptNotOneEntry"));
   const [{ id, time, change }] = lines;
   const quantity = card.filter(({ amends }) => amends === id).reduce((sum, line) => sum + line.change, change);
   return { id, time, quantity };
@@ -29,11 +28,16 @@ async function findReceiptEntry({ handoff, to, item, lot }) {
 /** Reverses `receipt`, and receives its goods as those of `handoff`. @param {Handoff} receipt @param {Handoff} handoff */
 export function createReplacementButton(receipt, handoff, className = "", waybill = handoff.handoff) {
   const { from, to, item, lot } = handoff;
-  const description = `Match the receipt ${isolateName(receipt.handoff)} of ${receipt.quantity} × ${describeItem(receipt)} with waybill ${isolateName(waybill)}, which has ${handoff.quantity} × ${describeItem(handoff)}`;
+  const description = formatMessage("waybills:matchReceiptWithWaybill", {
+    receipt: isolateName(receipt.handoff),
+    receivedGoods: describeGoods(receipt),
+    waybill: isolateName(waybill),
+    sentGoods: describeGoods(handoff),
+  });
   return createWriteButton(
-    `Match with ${isolateName(receipt.handoff)}`,
+    formatMessage("common:matchWith", { receipt: isolateName(receipt.handoff) }),
     {
-      title: `${description}. The goods are recorded with the waybill's names, and need a recount.`,
+      title: formatMessage("waybills:goodsRecordedWithWaybill", { description }),
       fields: [NOTE_FIELD],
       completeValues: async () => ({ entry: await findReceiptEntry(receipt) }),
       buildRequest: ({ entry, note }) => {

@@ -1,22 +1,23 @@
 // Reverses or amends an entry from its line on a stock card.
 
-/** @import {CardLine} from "./history.js" */
-/** @import {Handoff, Operation, Stock} from "./api.js" */
 import { getAllItems, postDraft, readOperation } from "./api.js";
 import { getCurrentNode } from "./attempts.js";
 import { isCountLine } from "./card_order.js";
 import { createActions } from "./dom.js";
 import { NOTE_FIELD, QUANTITY_FIELD } from "./fields.js";
+/** @import {CardLine} from "./history.js" */
+/** @import {Handoff, Operation, Stock} from "./api.js" */
+import { formatMessage } from "./i18n.js";
 import { findCatalogueItem } from "./names.js";
-import { describeItem, describeOperation, describeTime, isolateName } from "./text.js";
+import { describeGoods, describeOperation, describeTime, isolateName } from "./text.js";
 import { createWriteButton } from "./writes.js";
 
 const MOVEMENT_PATTERN = /^(stock\.(receive|issue|move|adjust)|handoff\..*|shipment\.(dispatch|receive))$/;
-const REASON_FIELD = { ...NOTE_FIELD, label: "Reason" };
+const REASON_FIELD = { ...NOTE_FIELD, label: formatMessage("history:reason") };
 /** @type {import("./fields.js").Field} */
 const PARTIAL_FIELD = {
   name: "partial",
-  label: "The difference returns to transit",
+  label: formatMessage("history:differenceReturnsTransit"),
   isOptional: true,
   type: "checkbox",
 };
@@ -55,11 +56,15 @@ async function checkShortfall(inflows, time, card) {
     const countTimes = ownLines.filter((line) => line.lot === inflow.lot && isCountLine(line)).map((line) => line.time);
     if ([...countTimes, row?.counted_at ?? ""].some((text) => Date.parse(text) >= Date.parse(time))) continue;
     const [onHand, reserved] = [row?.quantity ?? 0, row?.reserved ?? 0];
-    const subject = `${isolateName(inflow.site)} has only ${onHand} × ${describeItem(inflow)}`;
+    const [site, goods] = [isolateName(inflow.site), describeGoods({ ...inflow, quantity: onHand })];
     if (inflow.quantity > onHand)
-      return `${subject}, so this leaves a shortfall of ${inflow.quantity - onHand + (row?.shortfall ?? 0)}, which needs a recount.`;
+      return formatMessage("history:onlySoLeavesShortfall", {
+        site,
+        goods,
+        shortfall: inflow.quantity - onHand + (row?.shortfall ?? 0),
+      });
     if (inflow.quantity > onHand - reserved)
-      return `${subject}, so this leaves less than the ${reserved} that are reserved.`;
+      return formatMessage("history:onlySoLeavesLess", { site, goods, reserved });
   }
   return undefined;
 }
@@ -75,7 +80,7 @@ async function checkReservation(operation, line, { site, item }, quantity) {
     (getCurrentNode()?.rules_version ?? 0) >= 6 &&
     !(await findCatalogueItem(item))?.protected &&
     (await getAllItems("/v1/reservations", { site, item })).some((row) => row.reservation === reservation);
-  return isRestored ? undefined : `${quantity} come back as unreserved stock. Reserve them again if you need them.`;
+  return isRestored ? undefined : formatMessage("history:comeBackAsUnreserved", { quantity });
 }
 
 /** Returns a question if `operation` is a dispatch whose goods are no longer all in transit. @param {Operation} operation */
@@ -89,7 +94,7 @@ async function checkReceivedDispatch(operation) {
   const isInTransit = (/** @type {Handoff} */ { item, lot = "", quantity }) =>
     rows.some((row) => row.item === item && row.lot === lot && row.quantity >= quantity);
   if ((operation.lines ?? [operation]).every(isInTransit)) return undefined;
-  return `These goods are not all in transit. If they have been received at ${isolateName(to)} or returned, they count twice until you reverse that entry too.`;
+  return formatMessage("history:theseGoodsNotAll", { to: isolateName(to) });
 }
 
 /**
@@ -110,7 +115,9 @@ async function checkCorrection(line, card, amendedQuantity) {
   const inflows = [...(site && quantity > 0 ? [{ site, item: card.item, lot, quantity }] : []), ...otherInflows];
   const parts = operation.lines ?? operation.observed_lots ?? operation.operations ?? [];
   const questions = [
-    isReversal && parts.length > 1 && `This reverses every movement of the entry: ${describeOperation(operation)}.`,
+    isReversal &&
+      parts.length > 1 &&
+      formatMessage("history:reversesEveryMovementEntry", { operation: describeOperation(operation) }),
     isReversal && (await checkReceivedDispatch(operation)),
     await checkShortfall(inflows, line.time, card),
     await checkReservation(operation, line, card, quantity),
@@ -122,11 +129,14 @@ async function checkCorrection(line, card, amendedQuantity) {
 export function createMistakeActions(line, card, onSaved) {
   const [{ id, type, lot, change, time }, { site, item }] = [line, card];
   if (!MOVEMENT_PATTERN.test(type)) return "";
-  const subject = `${Math.abs(change)} × ${describeItem({ item, lot })} of ${describeTime(time)}`;
-  const amendButton = createWriteButton("Amend", {
-    title: `Amend the entry for ${subject}`,
+  const subject = formatMessage("history:goodsOfTime", {
+    goods: describeGoods({ item, lot, quantity: Math.abs(change) }),
+    time: describeTime(time),
+  });
+  const amendButton = createWriteButton(formatMessage("history:amend"), {
+    title: formatMessage("history:amendEntry", { subject }),
     fields: [
-      { ...QUANTITY_FIELD, label: "Right quantity", minimum: 0 },
+      { ...QUANTITY_FIELD, label: formatMessage("history:rightQuantity"), minimum: 0 },
       REASON_FIELD,
       ...(type === "shipment.receive" ? [PARTIAL_FIELD] : []),
     ],
@@ -136,13 +146,13 @@ export function createMistakeActions(line, card, onSaved) {
     buildRequest: ({ batch, quantity, note }) => ({
       path: "/v1/operations",
       body: { ...batch, note },
-      description: `Amend ${subject} to ${quantity}`,
+      description: formatMessage("history:amendSubject", { subject, quantity }),
     }),
     findWarning: ({ quantity }) => checkCorrection(line, card, quantity),
     onSaved,
   });
-  const description = `Reverse the entry for ${subject}`;
-  const reverseButton = createWriteButton("Reverse", {
+  const description = formatMessage("history:reverseEntry", { subject });
+  const reverseButton = createWriteButton(formatMessage("history:reverse"), {
     title: description,
     fields: [REASON_FIELD],
     buildRequest: (values) => ({ path: "/v1/operations", body: { type: "entry.reverse", id, ...values }, description }),

@@ -1,8 +1,9 @@
 // The known sites, members and items, for completion and for detecting a mistyped name.
 
-/** @import {CatalogueItem, Status} from "./api.js" */
 import { getAllItems, getJson } from "./api.js";
 import { createElement, getElement, setKey } from "./dom.js";
+/** @import {CatalogueItem, Status} from "./api.js" */
+import { formatMessage } from "./i18n.js";
 import { patchChildren } from "./redraw.js";
 import { describeNotes, isolateName } from "./text.js";
 
@@ -213,5 +214,5 @@ export function suggestNames(kind, name) {
 /** Quotes a result of `suggestNames`, with the catalogue's name of an item. @param {NameKind} kind @param {string} suggestion */
 export function describeSuggestion(kind, suggestion) {
   const name = kind === "item" && similarItems.find(({ item }) => item === suggestion)?.name;
-  return `“${isolateName(suggestion)}”${name && name !== suggestion ? ` (${isolateName(name)})` : ""}`;
+  return `${formatMessage("common:titleTitle", { title: isolateName(suggestion) })}${name && name !== suggestion ? ` (${isolateName(name)})` : ""}`;
 }

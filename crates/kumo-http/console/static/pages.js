@@ -14,6 +14,7 @@ import {
   createBadge,
   createElement,
   createFigure,
+  createName,
   createRowBadge,
   createTable,
   createWarning,
@@ -30,6 +31,7 @@ import {
   TIME_FIELD,
 } from "./fields.js";
 import { createCardSearchButton, createStockCardButton } from "./history.js";
+import { formatDate, formatList, formatMessage, formatNumber, hasMessage } from "./i18n.js";
 import {
   checkExpiryOrder,
   checkLotSpellings,
@@ -47,7 +49,15 @@ import { createReplacementButton } from "./matches.js";
 import { isSameName, listOwnSites, setKnownNames } from "./names.js";
 import { createReceiveButton } from "./receiving.js";
 import { canAdminister } from "./signin.js";
-import { describeItem, describeOperation, describeProduct, describeTime, isolateName, joinQuestions } from "./text.js";
+import {
+  describeGoods,
+  describeItem,
+  describeOperation,
+  describeProduct,
+  describeTime,
+  isolateName,
+  joinQuestions,
+} from "./text.js";
 import { loadMissingViews, readBothViews } from "./views.js";
 import {
   addNamedShipments,
@@ -67,7 +77,7 @@ import { createOperationButton, createWriteButton } from "./writes.js";
 
 const STOCK_QUERY = { instances: "true", emptied: "true" };
 /** @type {Field[]} */
-const TRANSFER_FIELDS = [QUANTITY_FIELD, { name: "to", label: "To site", nameKind: "site" }];
+const TRANSFER_FIELDS = [QUANTITY_FIELD, { name: "to", label: formatMessage("common:siteLabel"), nameKind: "site" }];
 
 /** @param {{site: string, item: string, lot: string}} row */
 function getStockKey({ site, item, lot }) {
@@ -76,12 +86,12 @@ function getStockKey({ site, item, lot }) {
 
 /** Says why `stock` needs a recount. @param {Stock} stock */
 function describeRecount({ recount_reasons: reasons, shortfall, counted_at: countedAt }) {
-  const texts = reasons?.map(({ message }) => message) ?? [
-    "A count was concurrent with a movement, or the records of a shipment or correction disagree. The card shows them.",
-  ];
-  if (shortfall) texts.push(`The ledger lacked ${shortfall.toLocaleString()}.`);
-  if (countedAt) texts.push(`Last counted on ${describeTime(countedAt)}.`);
-  return `${texts.join(" ")} Count it to clear this.`;
+  const texts = reasons?.map(({ code, message }) =>
+    hasMessage(`recounts:${code}`) ? formatMessage(`recounts:${code}`) : message,
+  ) ?? [formatMessage("stock:countWasConcurrentWith")];
+  if (shortfall) texts.push(formatMessage("common:ledgerLacked", { shortfall }));
+  if (countedAt) texts.push(formatMessage("stock:lastCounted", { time: describeTime(countedAt) }));
+  return formatMessage("stock:countClear", { causes: texts.join(" ") });
 }
 
 /** A figure that is in doubt has no "confirmed" badge. @param {Stock | undefined} latest @param {Stock | undefined} confirmed */
@@ -89,9 +99,9 @@ function createStockFigure(latest, confirmed) {
   const figure = createFigure(latest?.quantity ?? 0, confirmed?.quantity ?? 0, confirmed ? undefined : "tentative");
   if (latest?.needs_recount) figure.querySelector(".confirmed")?.remove();
   const warnings = [
-    latest?.needs_recount && "needs a recount",
-    latest?.early_receipt_count && "a receipt has no dispatch yet",
-    latest && isHeld(latest) && "on hold",
+    latest?.needs_recount && formatMessage("stock:needsRecount"),
+    latest?.early_receipt_count && formatMessage("stock:receiptNoDispatchYet"),
+    latest && isHeld(latest) && formatMessage("common:hold"),
   ];
   const content = createElement("div", {}, figure, ...warnings.flatMap((text) => (text ? createWarning(text) : [])));
   return addDetail(content, latest?.needs_recount ? describeRecount(latest) : "");
@@ -102,49 +112,56 @@ function createStockActions(stock, latest, ownSites) {
   const { site, item, lot } = stock;
   const goods = { item, lot, ...(ownSites.includes(site) && { completed: true }) };
   const shownQuantity = latest?.quantity ?? 0;
-  const subject = `${describeItem({ item, lot })} at ${isolateName(site)}`;
+  const subject = formatMessage("common:itemAtSite", { item: describeItem({ item, lot }), site: isolateName(site) });
   const withdrawalButtons = [
     createOperationButton(
-      "Issue",
+      formatMessage("stock:issue"),
       { type: "stock.issue", site, ...goods },
       {
-        title: `Issue ${subject}`,
+        title: formatMessage("stock:issueStock", { stock: subject }),
         fields: [QUANTITY_FIELD, NOTE_FIELD],
         findWarning: async ({ quantity }) =>
           joinQuestions(await checkOwnReservations(stock, quantity), await checkExpiryOrder(stock)),
       },
     ),
     createOperationButton(
-      "Move",
+      formatMessage("stock:move"),
       { type: "stock.move", from: site, ...goods },
-      { title: `Move ${subject}`, fields: [...TRANSFER_FIELDS, NOTE_FIELD] },
+      { title: formatMessage("stock:moveStock", { stock: subject }), fields: [...TRANSFER_FIELDS, NOTE_FIELD] },
     ),
     createOperationButton(
-      "Reserve",
+      formatMessage("stock:reserve"),
       { type: "stock.reserve", site, item, lot },
       {
-        title: `Reserve ${subject}`,
-        fields: [QUANTITY_FIELD, { name: "holder", label: "For another device", isOptional: true, nameKind: "member" }],
+        title: formatMessage("stock:reserveStock", { stock: subject }),
+        fields: [
+          QUANTITY_FIELD,
+          { name: "holder", label: formatMessage("stock:anotherDevice"), isOptional: true, nameKind: "member" },
+        ],
         generatedField: "reservation",
       },
     ),
     createOperationButton(
-      "Send",
+      formatMessage("stock:send"),
       { type: "handoff.offer", from: site, ...goods },
       {
-        title: `Send ${subject}, to be accepted on arrival`,
-        fields: [...TRANSFER_FIELDS, { name: "handoff", label: "Waybill", isOptional: true }, NOTE_FIELD],
+        title: formatMessage("stock:sendAcceptedArrival", { stock: subject }),
+        fields: [
+          ...TRANSFER_FIELDS,
+          { name: "handoff", label: formatMessage("common:waybill"), isOptional: true },
+          NOTE_FIELD,
+        ],
         generatedField: "handoff",
         findWarning: ({ handoff }) => checkWaybillNumber({ from: site, waybill: handoff }, handoff),
       },
     ),
   ];
   const countButton = createOperationButton(
-    "Count",
+    formatMessage("stock:count"),
     { type: "stock.count", site, item, lot, observed_quantity: shownQuantity, instance: latest?.instance },
     {
-      title: `Count ${subject}: ${shownQuantity.toLocaleString()} in the ledger`,
-      fields: [{ name: "counted", label: "Counted quantity", minimum: 0 }, NOTE_FIELD],
+      title: formatMessage("stock:countLedger", { stock: subject, shownQuantity }),
+      fields: [{ name: "counted", label: formatMessage("stock:countedQuantity"), minimum: 0 }, NOTE_FIELD],
       completeValues: (_, inputTimes) => findCountTime(inputTimes),
     },
   );
@@ -162,39 +179,44 @@ function describeShare(stock, shares, otherShares, sites) {
   const share = findShare(stock, shares);
   const holders = otherShares
     .filter((other) => findShare(stock, [other]))
-    .map(({ holder, quantity }) => `${isolateName(holder)} ${quantity.toLocaleString()}`);
+    .map(({ holder, quantity }) => `${isolateName(holder)} ${formatNumber(quantity)}`);
   const parts = [
-    "Protected",
-    share && `This device's share: ${share.quantity.toLocaleString()}`,
-    holders.length > 0 && `Other shares: ${holders.sort().join(", ")}`,
+    formatMessage("stock:protected"),
+    share && formatMessage("stock:deviceShare", { quantity: share.quantity }),
+    holders.length > 0 && formatMessage("stock:otherShares", { holders: formatList(holders.sort()) }),
   ];
   const text = parts.filter(Boolean).join(". ");
   const { previous_escrow_owner: previousOwner, escrow_owner: owner } =
     sites.find(({ site }) => site === stock.site) ?? {};
   if (!previousOwner) return text;
-  return `${text}. ${isolateName(owner)} takes over the refills once ${isolateName(previousOwner)} has reached a hub`;
+  return formatMessage("stock:takesOverRefillsOnce", {
+    text,
+    owner: isolateName(owner),
+    previousOwner: isolateName(previousOwner),
+  });
 }
 
 /** @param {boolean} isAdmin The node lets an admin's write replace a lot's date. */
 function createReceiveStockButton(isAdmin) {
   return createWriteButton(
-    "Receive stock",
+    formatMessage("stock:receiveStock"),
     {
-      title: "Receive stock",
+      title: formatMessage("stock:receiveStock"),
       fields: [SITE_FIELD, ITEM_FIELD, LOT_FIELD, QUANTITY_FIELD, EXPIRY_FIELD, NOTE_FIELD, TIME_FIELD],
       findWarning: async ({ item, lot, expires_on: expiresOn }) => {
-        if (expiresOn && !lot) throw new InputError("an expiry date needs a lot");
+        if (expiresOn && !lot) throw new InputError(formatMessage("stock:expiryDateNeedsLot"));
         const storedDate =
           isAdmin &&
           expiresOn &&
           (await getAllItems("/v1/lots", { item })).find((row) => isSameName(row.lot, lot))?.expires_on;
         if (storedDate && storedDate !== expiresOn)
           throw new InputError(
-            `lot ${isolateName(lot)} expires on ${storedDate}; correct the date, or change it for every site under Lots`,
+            formatMessage("stock:lotExpiresCorrectDate", { lot: isolateName(lot), date: formatDate(storedDate) }),
           );
         return joinQuestions(
           await checkLotSpellings([{ item, lot }]),
-          expiresOn < formatEarliestUtcDate() && `The lot has already expired, on ${expiresOn}.`,
+          expiresOn < formatEarliestUtcDate() &&
+            formatMessage("stock:lotAlreadyExpired", { date: formatDate(expiresOn) }),
         );
       },
       buildRequest: ({ expires_on: expiresOn, ...values }) => {
@@ -211,16 +233,16 @@ function createReceiveStockButton(isAdmin) {
 /** @param {string[]} ownSites */
 function createIssueButton(ownSites) {
   return createWriteButton(
-    "Issue stock",
+    formatMessage("stock:issueStockLabel"),
     {
-      title: "Issue the lots that expire first",
+      title: formatMessage("stock:issueLotsExpireFirst"),
       fields: [SITE_FIELD, ITEM_FIELD, QUANTITY_FIELD, NOTE_FIELD, TIME_FIELD],
       completeValues: async ({ site, item, quantity }) => ({ lots: await proposeLots(site, item, quantity) }),
       findWarning: async ({ lots }) =>
         lots.some((/** @type {Stock} */ { lot }) => lot)
-          ? `Take ${lots.map((/** @type {Stock} */ lot) => `${lot.quantity} × ${describeItem(lot)}`).join(" and ")}.`
+          ? formatMessage("stock:takeLots", { lots: formatList(lots.map(describeGoods), "conjunction") })
           : undefined,
-      confirmationLabel: "Issue these lots",
+      confirmationLabel: formatMessage("stock:issueTheseLots"),
       buildRequest: ({ lots, ...values }) => {
         const operations = lots.map((/** @type {Stock} */ { lot, quantity }) => ({
           type: "stock.issue",
@@ -254,7 +276,7 @@ export async function renderStock(query, status) {
   const tableRows = rows.map(({ key, value, latest, confirmed }) => ({
     key,
     cells: [
-      value.site,
+      createName(value.site),
       addDetail(describeItem(value), describeProduct({ ...value, held: false })),
       addDetail(
         createStockFigure(latest, confirmed),
@@ -264,7 +286,17 @@ export async function renderStock(query, status) {
       createStockActions(value, latest, ownSites),
     ],
   }));
-  const table = createTable(["Site", "Item", "On hand", "Reserved", ""], tableRows, "No stock matches.");
+  const table = createTable(
+    [
+      formatMessage("common:site"),
+      formatMessage("common:item"),
+      formatMessage("common:hand"),
+      formatMessage("stock:reserved"),
+      "",
+    ],
+    tableRows,
+    formatMessage("stock:noStockMatches"),
+  );
   table.classList.toggle(
     "named",
     rows.some(({ value }) => value.name),
@@ -274,7 +306,7 @@ export async function renderStock(query, status) {
       createActions(
         createReceiveStockButton(canAdminister(status)),
         createIssueButton(ownSites),
-        createReceiveButton("Receive a waybill", ownSites),
+        createReceiveButton(formatMessage("common:receiveWaybill"), ownSites),
       ),
       table,
       setKey(createActions(createCardSearchButton()), "card search"),
@@ -296,23 +328,26 @@ export async function renderRecounts(query, status) {
   const tableRows = rows.map(({ key, value, latest, confirmed }) => ({
     key,
     cells: [
-      value.site,
+      createName(value.site),
       describeItem(value),
-      addDetail(createStockFigure(latest, confirmed), latest?.needs_recount ? "" : "Counted; the count is tentative."),
+      addDetail(
+        createStockFigure(latest, confirmed),
+        latest?.needs_recount ? "" : formatMessage("stock:countedCountTentative"),
+      ),
       createStockActions(value, latest, ownSites),
     ],
   }));
-  const table = createTable(["Site", "Item", "Estimate", ""], tableRows, "No row that needs a recount matches.");
+  const table = createTable(
+    [formatMessage("common:site"), formatMessage("common:item"), formatMessage("stock:estimate"), ""],
+    tableRows,
+    formatMessage("stock:noRowNeedsRecount"),
+  );
   // The tab counts the rows of every site.
   const hasHiddenRows =
     rows.length === 0 &&
     query.site &&
     (await getJson("/v1/stock", { needs_recount: "true", limit: 1 })).items.length > 0;
-  const hint = createElement(
-    "p",
-    { className: "remark" },
-    "The filter hides rows that need a recount. Clear it to see them.",
-  );
+  const hint = createElement("p", { className: "remark" }, formatMessage("stock:filterHidesRowsNeed"));
   return { elements: hasHiddenRows ? [table, hint] : [table], next };
 }
 
@@ -322,21 +357,21 @@ function createReservationActions(row, status) {
   const isOwn = row.holder === status.name;
   if (!isOwn && !status.roles.includes("admin")) return "";
   const issueButton = createOperationButton(
-    "Issue",
+    formatMessage("stock:issue"),
     { type: "stock.issue", reservation, instance, site, item, lot },
     {
-      title: `Issue reserved ${describeItem(row)} at ${isolateName(site)}`,
+      title: formatMessage("stock:issueReserved", { item: describeItem(row), site: isolateName(site) }),
       fields: [QUANTITY_FIELD, NOTE_FIELD],
     },
   );
   const releaseButton = createOperationButton(
-    "Release",
+    formatMessage("stock:release"),
     { type: "stock.release", reservation, instance },
     {
       row,
       findWarning: async () =>
         isShare(row)
-          ? `This is a share of protected stock. Without it, ${isolateName(row.holder)} cannot issue these goods until a hub has refilled it.`
+          ? formatMessage("stock:shareProtectedStockWithout", { holder: isolateName(row.holder) })
           : undefined,
     },
   );
@@ -384,20 +419,32 @@ export async function renderReservations(query, status) {
     return {
       key,
       cells: [
-        value.site,
+        createName(value.site),
         describeItem(value),
-        value.holder,
+        createName(value.holder),
         createElement(
           "div",
           {},
           figure,
-          latest?.shortfall ? createWarning(`${latest.shortfall.toLocaleString()} missing from the shelf`) : "",
+          latest?.shortfall
+            ? createWarning(formatMessage("stock:missingFromShelf", { shortfall: latest.shortfall }))
+            : "",
         ),
         actions,
       ],
     };
   });
-  const table = createTable(["Site", "Item", "Holder", "Remaining", ""], tableRows, "No open reservation matches.");
+  const table = createTable(
+    [
+      formatMessage("common:site"),
+      formatMessage("common:item"),
+      formatMessage("stock:holder"),
+      formatMessage("stock:remaining"),
+      "",
+    ],
+    tableRows,
+    formatMessage("stock:noOpenReservationMatches"),
+  );
   return { elements: [table], next };
 }
 
@@ -408,7 +455,7 @@ function createHandoffActions(row, strayReceipts, rulesVersion) {
     createAcceptButton(row, rulesVersion),
     rulesVersion >= 5 ? createCloseButton(handoff, row.waybill, row) : "",
     createOperationButton(
-      "Cancel handoff",
+      formatMessage("stock:cancelHandoff"),
       { type: "handoff.cancel", handoff, instance },
       { row, fields: [NOTE_FIELD], findWarning: () => checkEarlyReceipts([row]) },
     ),
@@ -416,7 +463,7 @@ function createHandoffActions(row, strayReceipts, rulesVersion) {
       .filter((receipt) => canJoinReceipt(receipt, row))
       .map(({ handoff: receipt }) =>
         createOperationButton(
-          `Match with ${isolateName(receipt)}`,
+          formatMessage("common:matchWith", { receipt: isolateName(receipt) }),
           { type: "shipment.join", shipment: handoff, receipt },
           { fields: [NOTE_FIELD] },
         ),
@@ -432,7 +479,9 @@ async function readHandoffRows(path, query, createRowActions, earlyReceipts = []
   const describeWaybill = (/** @type {Handoff} */ row) => {
     const { waybill, handoff } = addPaperNumber(row, shipments);
     const age = describeDispatchAge(shipments.find(({ shipment }) => shipment === handoff)?.dispatched_on);
-    return `Waybill ${waybill ? `${isolateName(waybill)} · ` : ""}${isolateName(handoff)}${age && ` · ${age}`}`;
+    return formatMessage("common:waybillWaybill", {
+      waybill: [isolateName(waybill), isolateName(handoff), age].filter(Boolean).join(" · "),
+    });
   };
   const getKey = (/** @type {Handoff} */ row) => [row.handoff];
   const { rows, next } = await readBothViews(path, query, getKey, (row) => [
@@ -445,14 +494,14 @@ async function readHandoffRows(path, query, createRowActions, earlyReceipts = []
   const tableRows = rows.map(({ key, value, latest, confirmed }) => ({
     key,
     cells: [
-      value.from,
-      value.to,
+      createName(value.from),
+      createName(value.to),
       createElement(
         "div",
         {},
         addDetail(describeItem(value), describeWaybill(value)),
         earlyReceipts.some((receipt) => isStrayReceipt(receipt, addPaperNumber(value, shipments)))
-          ? createWarning("may be accepted already")
+          ? createWarning(formatMessage("stock:mayAcceptedAlready"))
           : "",
       ),
       createFigure(latest?.quantity ?? 0, confirmed?.quantity ?? 0, confirmed ? undefined : "tentative"),
@@ -474,15 +523,38 @@ export async function renderHandoffs(query, status) {
     receipts,
     (await getJson("/v1/shipments", query)).items,
   );
-  const emptyText = `Nothing is in transit${query.site || query.search || query.after ? " that matches" : ""}.`;
+  const emptyText =
+    query.site || query.search || query.after
+      ? formatMessage("stock:nothingTransitMatches")
+      : formatMessage("stock:nothingTransit");
   const elements = [
     createActions(createUnlistedAcceptButton(rulesVersion)),
-    createTable(["From", "To", "Item", "In transit", ""], tableRows, emptyText),
+    createTable(
+      [
+        formatMessage("stock:from"),
+        formatMessage("stock:to"),
+        formatMessage("common:item"),
+        formatMessage("common:inTransit"),
+        "",
+      ],
+      tableRows,
+      emptyText,
+    ),
   ];
   if (earlyReceipts.tableRows.length > 0) {
     elements.push(
-      createElement("h2", {}, "Accepted before the sender's entry has arrived, at all sites"),
-      createTable(["From", "To", "Item", "Accepted", ""], earlyReceipts.tableRows, ""),
+      createElement("h2", {}, formatMessage("stock:acceptedBeforeSenderEntry")),
+      createTable(
+        [
+          formatMessage("stock:from"),
+          formatMessage("stock:to"),
+          formatMessage("common:item"),
+          formatMessage("stock:accepted"),
+          "",
+        ],
+        earlyReceipts.tableRows,
+        "",
+      ),
     );
   }
   return { elements, next };
@@ -495,14 +567,20 @@ export async function renderLosses(query) {
   const tableRows = rows.map(({ key, value, latest, confirmed }) => ({
     key,
     cells: [
-      value.site,
+      createName(value.site),
       describeItem(value),
       createFigure(latest?.quantity ?? 0, confirmed?.quantity ?? 0),
       createActions(createStockCardButton(value.site, value.item)),
     ],
   }));
   return {
-    elements: [createTable(["Destination", "Item", "Lost in transit", ""], tableRows, "No loss matches.")],
+    elements: [
+      createTable(
+        [formatMessage("stock:destination"), formatMessage("common:item"), formatMessage("stock:lostTransit"), ""],
+        tableRows,
+        formatMessage("stock:noLossMatches"),
+      ),
+    ],
     next,
   };
 }
@@ -511,20 +589,26 @@ export async function renderLosses(query) {
 function createTaskActions(row, status) {
   const { task, instance, owner, title } = row;
   if (owner === null)
-    return createActions(createOperationButton("Claim", { type: "task.claim", task, instance }, { row }));
+    return createActions(
+      createOperationButton(formatMessage("stock:claim"), { type: "task.claim", task, instance }, { row }),
+    );
   if (owner !== status.name && !status.roles.includes("admin")) return "";
   return createActions(
-    createOperationButton("Complete", { type: "task.complete", task, instance }, { row, fields: [NOTE_FIELD] }),
     createOperationButton(
-      "Pass on",
+      formatMessage("stock:complete"),
+      { type: "task.complete", task, instance },
+      { row, fields: [NOTE_FIELD] },
+    ),
+    createOperationButton(
+      formatMessage("stock:pass"),
       { type: "task.handoff", task, instance },
       {
         row,
-        title: `Pass on “${isolateName(title)}”`,
-        fields: [{ name: "to", label: "To device", nameKind: "member" }],
+        title: formatMessage("stock:passTitle", { title: isolateName(title) }),
+        fields: [{ name: "to", label: formatMessage("stock:device"), nameKind: "member" }],
       },
     ),
-    createOperationButton("Release", { type: "task.release", task, instance }, { row }),
+    createOperationButton(formatMessage("stock:release"), { type: "task.release", task, instance }, { row }),
   );
 }
 
@@ -546,23 +630,35 @@ export async function renderTasks(query, status) {
   const tableRows = rows.map((row) => ({
     key: row.key,
     cells: [
-      row.value.title,
-      row.value.site,
-      row.latest ? (row.latest.owner ?? "Unclaimed") : "Completed",
+      createName(row.value.title),
+      createName(row.value.site),
+      row.latest
+        ? createName(row.latest.owner ?? "") || formatMessage("stock:unclaimed")
+        : formatMessage("stock:completed"),
       row.confirmed ? createRowBadge(row) : createBadge("tentative"),
       row.latest ? createTaskActions(row.latest, status) : "",
     ],
   }));
   const createTaskButton = createOperationButton(
-    "New task",
+    formatMessage("stock:newTask"),
     { type: "task.create" },
     {
-      title: "New task",
-      fields: [SITE_FIELD, { name: "title", label: "Title" }],
+      title: formatMessage("stock:newTask"),
+      fields: [SITE_FIELD, { name: "title", label: formatMessage("stock:title") }],
       generatedField: "task",
       className: "primary",
     },
   );
-  const table = createTable(["Task", "Site", "Owner", "State", ""], tableRows, "No open task matches.");
+  const table = createTable(
+    [
+      formatMessage("stock:task"),
+      formatMessage("common:site"),
+      formatMessage("stock:owner"),
+      formatMessage("common:state"),
+      "",
+    ],
+    tableRows,
+    formatMessage("stock:noOpenTaskMatches"),
+  );
   return { elements: [createActions(createTaskButton), table], next };
 }

@@ -1,19 +1,26 @@
 // The page of this device's clerks and tokens.
 
-/** @import {Field} from "./fields.js" */
-/** @import {PageRenderer} from "./pages.js" */
 import { deleteResource, generateName, postJson, saveToken } from "./api.js";
 import { OWNER_ACCESS } from "./app.js";
-import { createActions, createButton, createElement, createTable } from "./dom.js";
+import { createActions, createButton, createElement, createName, createTable } from "./dom.js";
 import { createField, InputError, readFields } from "./fields.js";
 import { openListDialog } from "./history.js";
+/** @import {Field} from "./fields.js" */
+/** @import {PageRenderer} from "./pages.js" */
+import { formatMessage } from "./i18n.js";
 import { createInvitation } from "./invitations.js";
+import { normalizeDigits } from "./numbers.js";
 import { getAccounts, listClerks, refreshAccounts } from "./signin.js";
 import { describeFailure, isolateName } from "./text.js";
 import { refreshPage } from "./writes.js";
 
-const SCOPE_LABELS = { owner: "Owner", clerk: "Clerk with a PIN", read: "Read-only token", shared: "Shared browser" };
-const NAME_FIELD = { name: "name", label: "Name" };
+const SCOPE_LABELS = {
+  owner: formatMessage("people:owner"),
+  clerk: formatMessage("people:clerkWithPin"),
+  read: formatMessage("people:readOnlyToken"),
+  shared: formatMessage("people:sharedBrowser"),
+};
+const NAME_FIELD = { name: "name", label: formatMessage("common:name") };
 
 /**
  * @param {string} label
@@ -26,7 +33,7 @@ function createAccountButton(label, hint, fields, changeAccount) {
     openListDialog(label, "", async (container) => {
       const [alert, saveButton] = [
         createElement("p", { role: "alert" }),
-        createElement("button", { className: "primary" }, "Save"),
+        createElement("button", { className: "primary" }, formatMessage("common:save")),
       ];
       const form = createElement(
         "form",
@@ -44,7 +51,7 @@ function createAccountButton(label, hint, fields, changeAccount) {
           form.replaceWith(typeof result === "string" ? createElement("p", { role: "status" }, result) : result);
           await refreshPage();
         } catch (error) {
-          alert.textContent = `The change failed: ${describeFailure(error)}.`;
+          alert.textContent = formatMessage("people:changeFailed", { cause: describeFailure(error) });
           saveButton.disabled = false;
         }
       };
@@ -55,9 +62,9 @@ function createAccountButton(label, hint, fields, changeAccount) {
 
 function createInviteButton() {
   return createAccountButton(
-    "Invite a device",
-    "The device joins as a writer of that site only. A tablet scans the invitation with its camera app.",
-    [NAME_FIELD, { name: "device_site", label: "Site of the device", nameKind: "site" }],
+    formatMessage("people:inviteDevice"),
+    formatMessage("people:deviceJoinsAsWriter"),
+    [NAME_FIELD, { name: "device_site", label: formatMessage("people:siteDevice"), nameKind: "site" }],
     createInvitation,
   );
 }
@@ -66,28 +73,32 @@ function createInviteButton() {
 function createOwnerButtons(isAdmin) {
   return createActions(
     createAccountButton(
-      "Add a clerk",
-      "History names the clerk who is signed in. An existing name gets the new PIN.",
-      [NAME_FIELD, { name: "pin", label: "PIN of 4 or more digits", type: "password" }],
+      formatMessage("people:addClerk"),
+      formatMessage("people:historyNamesClerkWho"),
+      [NAME_FIELD, { name: "pin", label: formatMessage("people:pinOrMoreDigits"), type: "password" }],
       (values) =>
-        postJson("/v1/accounts", { ...values, scope: "clerk" }).then(() => "The clerk can now sign in on this device."),
+        postJson("/v1/accounts", { ...values, pin: normalizeDigits(values.pin), scope: "clerk" }).then(() =>
+          formatMessage("people:clerkCanNowSign"),
+        ),
     ),
     createAccountButton(
-      "Add a read-only token",
-      "A program or browser with this token can read everything, and write nothing.",
+      formatMessage("people:addReadOnlyToken"),
+      formatMessage("people:programOrBrowserWith"),
       [NAME_FIELD],
       (values) =>
-        postJson("/v1/accounts", { ...values, scope: "read" }).then(({ token }) => `Copy the token now: ${token}`),
+        postJson("/v1/accounts", { ...values, scope: "read" }).then(({ token }) =>
+          formatMessage("people:copyTokenNow", { token: isolateName(token) }),
+        ),
     ),
     createAccountButton(
-      "Require a PIN in this browser",
-      `This browser forgets the owner's token, every earlier link to this console ends, and it writes only after a clerk signs in. To undo that, open ${OWNER_ACCESS}.`,
+      formatMessage("people:requirePinBrowser"),
+      formatMessage("people:browserForgetsOwnerToken", { ownerAccess: OWNER_ACCESS }),
       [],
       async () => {
         await refreshAccounts();
-        if (listClerks().length === 0) throw new InputError("nobody could write in this browser; add a clerk first");
+        if (listClerks().length === 0) throw new InputError(formatMessage("people:nobodyCouldWriteBrowser"));
         saveToken((await postJson("/v1/accounts", { name: `browser-${generateName()}`, scope: "shared" })).token);
-        return "This browser now needs a PIN to write.";
+        return formatMessage("people:browserNowNeedsPin");
       },
     ),
     isAdmin ? createInviteButton() : "",
@@ -99,16 +110,24 @@ export async function renderPeople(_query, status) {
   const { items, current } = getAccounts();
   const isOwner = current?.scope === "owner";
   const rows = items.map(({ name, scope }) => {
-    const removeButton = createAccountButton("Remove", `${isolateName(name)} loses access to this device.`, [], () =>
-      deleteResource(`/v1/accounts/${encodeURIComponent(name)}`).then(() => "The account is removed."),
+    const removeButton = createAccountButton(
+      formatMessage("people:remove"),
+      formatMessage("people:losesAccessDevice", { name: isolateName(name) }),
+      [],
+      () =>
+        deleteResource(`/v1/accounts/${encodeURIComponent(name)}`).then(() => formatMessage("people:accountRemoved")),
     );
-    return { key: name, cells: [name, SCOPE_LABELS[scope], isOwner ? removeButton : ""] };
+    return { key: name, cells: [createName(name), SCOPE_LABELS[scope], isOwner ? removeButton : ""] };
   });
   const elements = [
     isOwner
       ? createOwnerButtons(status.roles.includes("admin"))
-      : createElement("p", {}, `To change this list, sign out and open ${OWNER_ACCESS}.`),
-    createTable(["Name", "Account", ""], rows, "This device has no clerks or tokens."),
+      : createElement("p", {}, formatMessage("people:changeListSignOut", { ownerAccess: OWNER_ACCESS })),
+    createTable(
+      [formatMessage("common:name"), formatMessage("people:account"), ""],
+      rows,
+      formatMessage("people:deviceNoClerksOr"),
+    ),
   ];
   return { elements, next: null };
 }

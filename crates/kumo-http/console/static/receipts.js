@@ -1,9 +1,10 @@
 // The list of this tab's recent writes.
 
-/** @import {HistoryItem, Receipt} from "./api.js" */
 import { getJson, MAX_PAGE_LIMIT } from "./api.js";
 import { getCurrentNode } from "./attempts.js";
 import { addDetail, createBadge, createElement, createTable } from "./dom.js";
+/** @import {HistoryItem, Receipt} from "./api.js" */
+import { formatMessage } from "./i18n.js";
 import { describeReason } from "./text.js";
 
 const MAX_RECENT_WRITES = 5;
@@ -45,10 +46,10 @@ export function recordWrite(description, allReceipts, operation) {
 
 /** @param {string | null} reason @param {object} [operation] */
 export function createOutcome(reason, operation) {
-  if (reason === "duplicate") return "saved once, by an earlier attempt";
+  if (reason === "duplicate") return formatMessage("forms:savedOnceByEarlier");
   return reason
     ? createElement("span", {}, createBadge("rejected"), ` ${describeReason(reason, operation)}`)
-    : "applied";
+    : formatMessage("forms:applied");
 }
 
 /** Reads the entries `ids` of this node from history. @param {string[]} ids In the order of their log. */
@@ -96,11 +97,21 @@ export async function renderRecentWrites() {
   }
   const rows = recentWrites.map(({ description, receipt, earlierIds = [], rejectedCount, operation }) => {
     const state = receipt.guaranteed && receipt.status === "tentative" ? "guaranteed" : receipt.status;
-    const extent = rejectedCount && earlierIds.length > 0 ? `${rejectedCount} of ${earlierIds.length + 1} entries` : "";
+    const extent =
+      rejectedCount && earlierIds.length > 0
+        ? formatMessage("forms:entriesRejectedCount", { rejectedCount, entryCount: earlierIds.length + 1 })
+        : "";
     const outcome = addDetail(createOutcome(receipt.reason, operation), extent);
     return { key: receipt.id, cells: [description, createBadge(state), outcome] };
   });
   return rows.length > 0
-    ? [createElement("h2", {}, "Your recent writes"), createTable(["Write", "State", "Outcome"], rows, "")]
+    ? [
+        createElement("h2", {}, formatMessage("forms:yourRecentWrites")),
+        createTable(
+          [formatMessage("forms:write"), formatMessage("common:state"), formatMessage("common:outcome")],
+          rows,
+          "",
+        ),
+      ]
     : [];
 }

@@ -1,9 +1,10 @@
 // The dialog that receives a waybill from its QR codes, or a shipment that the device knows.
 
-/** @import {CatalogueItem, Operation, Shipment} from "./api.js" */
 import { postDraft } from "./api.js";
 import { createButton, createElement } from "./dom.js";
 import { InputError, NOTE_FIELD, TIME_FIELD } from "./fields.js";
+/** @import {CatalogueItem, Operation, Shipment} from "./api.js" */
+import { formatList, formatMessage, formatNumber } from "./i18n.js";
 import { checkLotSpellings } from "./lots.js";
 import { isKnownName } from "./names.js";
 import { QuantitySheet } from "./sheet.js";
@@ -27,7 +28,9 @@ const WHOLE_CODE_PATTERN = /^\s*KUMO1.*9\s*$/is;
 
 /** Returns the text of the QR codes in `photo`. @param {Blob} photo */
 export async function readPhoto(photo) {
-  const image = await createImageBitmap(photo).catch(() => Promise.reject(new InputError("the file is no image")));
+  const image = await createImageBitmap(photo).catch(() =>
+    Promise.reject(new InputError(formatMessage("waybills:fileNoImage"))),
+  );
   for (const pixelCount of PHOTO_PIXEL_COUNTS) {
     const scale = Math.sqrt(pixelCount / (image.width * image.height));
     const [width, height] = [image.width, image.height].map((side) => Math.ceil(side * scale));
@@ -41,32 +44,40 @@ export async function readPhoto(photo) {
     const { codes } = await postDraft("qr-codes", greenChannel, { width });
     if (codes.length > 0) return codes.join(" ");
   }
-  throw new InputError(
-    "the photograph has no readable code; take it straight on, with the code filling half of the picture",
-  );
+  throw new InputError(formatMessage("waybills:photographNoReadableCode"));
 }
 
 class ReceiptEditor {
   #sheet = new QuantitySheet({
-    headings: ["Expected", "Arrived"],
+    headings: [formatMessage("common:expected"), formatMessage("common:arrived")],
     describeDifference: (difference) =>
-      difference ? `${Math.abs(difference).toLocaleString()} ${difference < 0 ? "stay in transit" : "too many"}` : "",
+      difference < 0
+        ? formatMessage("waybills:stayTransit", { quantity: -difference })
+        : difference > 0
+          ? formatMessage("waybills:difference.excess", { quantity: difference })
+          : "",
     allowsNewLines: true,
   });
-  #codeInput = createElement("input", { name: "code", autofocus: true, autocomplete: "off", spellcheck: false });
+  #codeInput = createElement("input", {
+    name: "code",
+    autofocus: true,
+    autocomplete: "off",
+    spellcheck: false,
+    dir: "ltr",
+  });
   #photoInput = createElement("input", { type: "file", accept: "image/*", hidden: true });
   #scanner = createElement(
     "div",
     { className: "fields" },
-    createElement("label", {}, "Scan or paste the waybill's code", this.#codeInput),
-    createButton("Use the camera", () => this.#photoInput.click()),
+    createElement("label", {}, formatMessage("waybills:scanOrPasteWaybill"), this.#codeInput),
+    createButton(formatMessage("waybills:useCamera"), () => this.#photoInput.click()),
     this.#photoInput,
   );
   #status = createElement("p", { role: "status" });
   #content = createElement(
     "div",
     { hidden: true },
-    createElement("p", {}, "Enter only what has arrived here. The rest stays in transit."),
+    createElement("p", {}, formatMessage("waybills:enterOnlyWhatArrived")),
     this.#sheet.element,
   );
   elements = [this.#scanner, this.#status, this.#content];
@@ -104,7 +115,7 @@ class ReceiptEditor {
 
   /** @param {() => Promise<string>} readText */
   #queueScan(readText) {
-    this.#status.textContent = "Reading…";
+    this.#status.textContent = formatMessage("common:reading");
     this.#lastScan = this.#lastScan
       .then(async () => {
         const codes = `${this.#codes} ${await readText()}`;
@@ -112,7 +123,9 @@ class ReceiptEditor {
         this.#codes = codes;
       })
       .catch((error) => {
-        this.#status.replaceChildren(createElement("span", { role: "alert" }, `Not read: ${describeFailure(error)}.`));
+        this.#status.replaceChildren(
+          createElement("span", { role: "alert" }, formatMessage("common:notRead", { cause: describeFailure(error) })),
+        );
       });
   }
 
@@ -131,13 +144,17 @@ class ReceiptEditor {
     this.#printedLines = printedLines;
     this.#waybill = waybill ?? undefined;
     if (!operation)
-      return this.#status.replaceChildren(`The waybill has more codes. Scan number ${missingNumbers.join(", ")}.`);
+      return this.#status.replaceChildren(
+        formatMessage("waybills:waybillMoreCodesScan", {
+          numbers: formatList(missingNumbers.map((number) => formatNumber(number))),
+        }),
+      );
     const [label, from, to] = [waybill ?? operation.shipment, operation.from, operation.to].map((name) =>
       isolateName(name),
     );
     this.#status.replaceChildren(
-      createElement("strong", {}, `Waybill ${label}, from ${from} to ${to}. `),
-      ...warnings.map((warning) => `Note: ${describeMessage(warning)}.`),
+      createElement("strong", {}, formatMessage("waybills:waybillFrom", { waybill: label, from, to }), " "),
+      ...warnings.map((warning) => formatMessage("common:noteCause", { cause: describeMessage(warning) })),
     );
     this.#sheet.setLines(
       operation.lines.map((/** @type {any} */ { item, lot, expected }) => ({
@@ -153,9 +170,9 @@ class ReceiptEditor {
   }
 
   readValues() {
-    if (!this.#operation) throw new InputError("scan the waybill first");
+    if (!this.#operation) throw new InputError(formatMessage("waybills:scanWaybillFirst"));
     const emptyLine = this.#sheet.lines.find(({ text, reference }) => text === "" && reference > 0);
-    if (emptyLine) throw new InputError(`${describeItem(emptyLine)} has no quantity; enter 0 if nothing arrived`);
+    if (emptyLine) throw new InputError(formatMessage("waybills:noQuantityEnterIf", { item: describeItem(emptyLine) }));
     const sentQuantities = new Map(
       this.#operation.lines.map((/** @type {any} */ { item, lot, sent }) => [JSON.stringify([item, lot]), sent]),
     );
@@ -169,8 +186,7 @@ class ReceiptEditor {
         sent: sentQuantities.get(JSON.stringify([item, lot])),
       }))
       .filter(({ quantity }) => quantity > 0);
-    if (lines.length === 0)
-      throw new InputError("nothing has arrived; if nothing will, press Close as short in the waybill's row");
+    if (lines.length === 0) throw new InputError(formatMessage("waybills:nothingArrivedIfNothingWill"));
     return {
       ...this.#operation,
       lines,
@@ -190,9 +206,13 @@ async function checkReceipt(receipt, ownSites) {
   const shipment = { ...receipt, waybill: receipt.paperNumber };
   const addedLines = receipt.lines.filter((/** @type {any} */ { expected }) => expected === 0);
   return joinQuestions(
-    isOtherSite && `The goods will be added to ${isolateName(receipt.to)}, which is not this device's site.`,
+    isOtherSite && formatMessage("waybills:goodsWillAddedWhich", { to: isolateName(receipt.to) }),
     excessLine &&
-      `${excessLine.quantity} × ${describeItem(excessLine)} is far more than the ${excessLine.expected} that were sent.`,
+      formatMessage("waybills:farMoreThanWere", {
+        quantity: excessLine.quantity,
+        item: describeItem(excessLine),
+        expected: excessLine.expected,
+      }),
     await checkEarlyReceipts(listHandoffs(shipment), listHandoffs({ ...shipment, lines: receipt.printedLines })),
     await checkLotSpellings(addedLines),
   );
@@ -203,7 +223,7 @@ export function createReceiveButton(label, ownSites, shipment) {
   return createWriteButton(
     label,
     {
-      title: "Receive a waybill",
+      title: formatMessage("common:receiveWaybill"),
       fields: [NOTE_FIELD, TIME_FIELD],
       createEditor: () => new ReceiptEditor(shipment),
       buildRequest: ({ expiryOperations, printedLines: _, paperNumber: _paperNumber, ...receipt }) => ({

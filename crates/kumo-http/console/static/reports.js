@@ -1,25 +1,35 @@
 // The page of a site's report for a period.
 
+import { ApiError, downloadFile, getAllItems, getJson } from "./api.js";
+import {
+  addDetail,
+  createActions,
+  createButton,
+  createElement,
+  createName,
+  createTable,
+  getElement,
+  readForm,
+} from "./dom.js";
+import { showPageFailure } from "./header.js";
 /** @import {FleetMember, Status} from "./api.js" */
 /** @import {PageRenderer} from "./pages.js" */
-import { ApiError, downloadFile, getAllItems, getJson } from "./api.js";
-import { addDetail, createActions, createButton, createElement, createTable, getElement, readForm } from "./dom.js";
-import { showPageFailure } from "./header.js";
+import { formatMessage, formatNumber } from "./i18n.js";
 import { isPlausibleName } from "./names.js";
-import { describeAge, describeMessage, describeProduct, isolateName } from "./text.js";
+import { describeAge, describeFirstOf, describeMessage, describeProduct, isolateName } from "./text.js";
 
 const MAX_NAMED_WRITER_COUNT = 10;
 const COLUMNS = {
-  opening: "Opening",
-  imported: "Imported",
-  received: "Received",
-  issued: "Issued",
-  lost: "Lost",
-  disposed: "Disposed",
-  adjusted: "Adjusted",
-  closing: "Closing",
-  usable: "Usable now",
-  days_of_cover: "Days of cover",
+  opening: formatMessage("reports:opening"),
+  imported: formatMessage("reports:imported"),
+  received: formatMessage("reports:received"),
+  issued: formatMessage("reports:issued"),
+  lost: formatMessage("reports:lost"),
+  disposed: formatMessage("reports:disposed"),
+  adjusted: formatMessage("reports:adjusted"),
+  closing: formatMessage("reports:closing"),
+  usable: formatMessage("reports:usableNow"),
+  days_of_cover: formatMessage("reports:daysCover"),
 };
 
 /** Returns the local midnight `dayOffset` days after `date`, or "" for no date. @param {string} date @param {number} dayOffset */
@@ -34,10 +44,11 @@ function describeMissingWork(writers) {
   const names = writers
     .slice(0, MAX_NAMED_WRITER_COUNT)
     .map(({ name, seconds_since_contact: seconds }) =>
-      seconds === null ? isolateName(name) : `${isolateName(name)} (last contact ${describeAge(seconds)})`,
+      seconds === null
+        ? isolateName(name)
+        : formatMessage("reports:lastContact", { name: isolateName(name), age: describeAge(seconds) }),
     );
-  const remainder = writers.length > names.length ? ` and ${writers.length - names.length} more` : "";
-  return `Work of these devices may be missing: ${names.join(", ")}${remainder}.`;
+  return formatMessage("reports:workTheseDevicesMay", { names: describeFirstOf(names, writers.length) });
 }
 
 /**
@@ -49,35 +60,46 @@ function describeMissingWork(writers) {
 export function renderMissingWork(writers, status) {
   const isConnectedDevice = status.quorum && !status.roles.includes("confirmer");
   const named = writers.filter(({ roles, merge }) => !isConnectedDevice || merge || !roles.includes("confirmer"));
-  const hint = "If a hub is out of contact with the others, only a hub's console shows that.";
+  const hint = formatMessage("reports:ifHubOutContact");
   return [
     ...(named.length > 0 ? [createElement("p", { className: "remark" }, describeMissingWork(named))] : []),
     ...(named.length < writers.length ? [createElement("p", {}, createElement("small", {}, hint))] : []),
   ];
 }
 
+/** Translates the title of the axis, and the numbers on it. @param {string} svg */
+function translateChart(svg) {
+  const chart = new DOMParser().parseFromString(svg, "image/svg+xml");
+  for (const label of chart.querySelectorAll("text")) {
+    const [, name, dayCount] = /^(?:(.*): )?(\d+)$/s.exec(label.textContent?.trim() ?? "") ?? [];
+    if (dayCount) label.textContent = `${name ? `${isolateName(name)}: ` : ""}${formatNumber(Number(dayCount))}`;
+    else if (label.textContent?.trim()) label.textContent = COLUMNS.days_of_cover;
+  }
+  return new XMLSerializer().serializeToString(chart);
+}
+
 /** The cursor is the index of the page's first item. @type {PageRenderer} */
 export async function renderReport({ site, after, limit }, status) {
   const showText = (/** @type {string} */ text) => ({ elements: [createElement("p", {}, text)], next: null });
-  if (site === "") return showText("Enter a site above to see its report.");
+  if (site === "") return showText(formatMessage("reports:enterSiteAboveSee"));
   const { first_day: firstDay, last_day: lastDay } = readForm(getElement("filter"));
   const query = { site, from: formatMidnight(firstDay, 0), to: formatMidnight(lastDay, 1) };
-  if (firstDay && lastDay && firstDay > lastDay) return showText("The first day is after the last day.");
+  if (firstDay && lastDay && firstDay > lastDay) return showText(formatMessage("reports:firstDayAfterLast"));
   let report;
   try {
     report = await getJson("/v1/reports/site", query);
   } catch (error) {
     if (!(error instanceof ApiError && error.code === "pruned")) throw error;
     return showText(
-      `This report needs a link to a hub. Offline, a device has the last 90 days of its own site. Cause: ${describeMessage(error.message).split(";")[0]}.`,
+      formatMessage("reports:reportNeedsLinkHub", { cause: describeMessage(error.message.split(";")[0], error.code) }),
     );
   }
   if (report.items.length === 0 && !(await isPlausibleName("site", site))) {
     const entry = (await getAllItems("/v1/sites")).find(({ name }) => name?.toLowerCase() === site.toLowerCase());
     return showText(
       entry
-        ? `Enter the code of ${isolateName(entry.name)}, which is “${isolateName(entry.site)}”.`
-        : `This device knows no site named “${isolateName(site)}”.`,
+        ? formatMessage("reports:enterCodeWhich", { name: isolateName(entry.name), site: isolateName(entry.site) })
+        : formatMessage("reports:deviceKnowsNoSite", { site: isolateName(site) }),
     );
   }
   const [start, writers] = [Number(after), report.unsynchronized_writers];
@@ -86,12 +108,12 @@ export async function renderReport({ site, after, limit }, status) {
       !["imported", "disposed", "usable"].includes(column) ||
       report.items.some((/** @type {any} */ line) => line[column] !== (column === "usable" ? line.closing : 0)),
   );
-  const headings = ["Item", ...columns.map(([, heading]) => heading)];
+  const headings = [formatMessage("common:item"), ...columns.map(([, heading]) => heading)];
   const rows = report.items.slice(start, start + limit).map((/** @type {any} */ line) => ({
     key: line.item,
     cells: [
-      addDetail(line.item, describeProduct(line)),
-      ...columns.map(([column]) => line[column]?.toLocaleString() ?? ""),
+      addDetail(createName(line.item), describeProduct(line)),
+      ...columns.map(([column]) => (typeof line[column] === "number" ? formatNumber(line[column]) : "")),
     ],
   }));
   const downloadReport = () =>
@@ -101,28 +123,30 @@ export async function renderReport({ site, after, limit }, status) {
       `${`report ${site} ${firstDay} ${lastDay}`.trim()}.csv`,
     ).catch(showPageFailure);
   const remarks = [
-    report.open_conflict_count > 0 && `The figures omit the goods of open conflicts: ${report.open_conflict_count}.`,
-    report.length > report.confirmed_length && "The figures may include tentative entries.",
+    report.open_conflict_count > 0 &&
+      formatMessage("reports:figuresOmitGoodsOpen", { openConflictCount: report.open_conflict_count }),
+    report.length > report.confirmed_length && formatMessage("reports:figuresMayIncludeTentative"),
   ].filter(Boolean);
   const chart =
     report.chart &&
     createElement("img", {
-      src: `data:image/svg+xml,${encodeURIComponent(report.chart)}`,
-      alt: "Days of cover of the items that run out first",
+      src: `data:image/svg+xml,${encodeURIComponent(translateChart(report.chart))}`,
+      alt: formatMessage("reports:daysCoverItemsRun"),
     });
   const elements = [
     createActions(
-      createButton("Download CSV", downloadReport, "primary"),
+      createButton(formatMessage("reports:downloadCsv"), downloadReport, "primary"),
       createElement(
         "small",
         {},
-        `${firstDay ? "" : "The period is 30 days. "}Closing is the stock at the end of the last day.`,
+        firstDay ? "" : `${formatMessage("reports:periodDays")} `,
+        formatMessage("reports:closingStockEndLast"),
       ),
     ),
     ...renderMissingWork(writers, status),
     createElement("p", { className: "remark", hidden: remarks.length === 0 }, remarks.join(" ")),
     ...(chart ? [chart] : []),
-    Object.assign(createTable(headings, rows, "This site had no stock in the period."), {
+    Object.assign(createTable(headings, rows, formatMessage("reports:siteHadNoStock")), {
       className: "report",
     }),
   ];

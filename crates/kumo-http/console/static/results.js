@@ -3,8 +3,9 @@
 // A page can end at any time, also just after it has displayed a result. Only the user's next action on that page shows
 // that it was visible. Until then the result is unseen, and any other page moves it to the banner.
 
-/** @import {Attempt} from "./attempts.js" */
 import { generateName } from "./api.js";
+/** @import {Attempt} from "./attempts.js" */
+import { formatMessage } from "./i18n.js";
 import { describeNotes } from "./text.js";
 
 /** @typedef {{pageId: string, dialogId: string, message: string, savedAttempt?: Attempt}} UnseenResult */
@@ -42,7 +43,7 @@ export function describeAttempt({ description, body }) {
 
 /** @param {Attempt} attempt */
 function describeSavedAttempt(attempt) {
-  return attempt.savedMessage ?? `Saved once: ${describeAttempt(attempt)}.`;
+  return attempt.savedMessage ?? formatMessage("forms:savedOnce", { write: describeAttempt(attempt) });
 }
 
 /** Returns the banner's messages. @returns {string[]} */

@@ -2,8 +2,10 @@
 
 import { addDetail, createButton, createElement, readForm } from "./dom.js";
 import { createField, InputError, ITEM_FIELD, LOT_FIELD } from "./fields.js";
+import { formatMessage, formatNumber } from "./i18n.js";
 import { isBarcode, isPlausibleName, isSameName, MIN_BARCODE_LENGTH, resolveItem } from "./names.js";
-import { describeFailure, describeItem, describeProduct, isolateName, parseQuantity } from "./text.js";
+import { describeSeparator, parseQuantity } from "./numbers.js";
+import { describeFailure, describeItem, describeProduct, isolateName } from "./text.js";
 
 /**
  * @typedef {object} SheetLine
@@ -40,7 +42,7 @@ function foldText(text) {
 export async function checkScannedQuantities(lines) {
   for (const line of lines) {
     if (await isBarcode(line.quantity))
-      throw new InputError(`the quantity of ${describeItem(line)} is an item's barcode`);
+      throw new InputError(formatMessage("forms:quantityItemBarcodeItem", { item: describeItem(line) }));
   }
 }
 
@@ -48,7 +50,9 @@ export class QuantitySheet {
   #search = createElement("input", { type: "search", name: "sheet_search", autocomplete: "off" });
   #body = createElement("tbody");
   #summary = createElement("p", { role: "status" });
-  #moreButton = createButton("Show more lines", () => this.#showLines(this.#body.childElementCount + PAGE_LINE_COUNT));
+  #moreButton = createButton(formatMessage("forms:showMoreLines"), () =>
+    this.#showLines(this.#body.childElementCount + PAGE_LINE_COUNT),
+  );
   /** @type {SheetLine[]} */
   lines = [];
   #options;
@@ -58,11 +62,13 @@ export class QuantitySheet {
   /** @param {SheetOptions} options */
   constructor(options) {
     this.#options = options;
-    const headings = ["Item", ...options.headings, ""].map((heading) => createElement("th", {}, heading));
+    const headings = [formatMessage("common:item"), ...options.headings, ""].map((heading) =>
+      createElement("th", {}, heading),
+    );
     this.element = createElement(
       "div",
       { className: "sheet" },
-      createElement("label", {}, "Find or scan an item", this.#search),
+      createElement("label", {}, formatMessage("forms:findOrScanItem"), this.#search),
       this.#summary,
       createElement("table", {}, createElement("thead", {}, createElement("tr", {}, ...headings)), this.#body),
       this.#moreButton,
@@ -82,13 +88,15 @@ export class QuantitySheet {
   readQuantities() {
     const pendingItem = readForm(this.element).new_item?.trim();
     if (pendingItem)
-      throw new InputError(`“${isolateName(pendingItem)}” is not added; press Add the line, or clear that field`);
+      throw new InputError(formatMessage("forms:notAddedPressAdd", { pendingItem: isolateName(pendingItem) }));
     return this.lines
       .filter(({ text }) => text !== "")
       .map((line) => {
         const quantity = parseQuantity(line.text);
         if (!Number.isSafeInteger(quantity))
-          throw new InputError(`“${isolateName(line.text)}” for ${describeItem(line)} is not a whole number`);
+          throw new InputError(
+            formatMessage("forms:notWholeNumber", { text: isolateName(line.text), item: describeItem(line) }),
+          );
         return { ...line, quantity };
       });
   }
@@ -109,8 +117,15 @@ export class QuantitySheet {
 
   #updateSummary() {
     const filledCount = this.lines.filter(({ text }) => text !== "").length;
-    const remark = this.lines.length > 0 && this.#body.childElementCount === 0 ? " No line matches the search." : "";
-    this.#summary.textContent = `${filledCount.toLocaleString()} of ${this.lines.length.toLocaleString()} lines have a quantity.${remark}`;
+    const remark =
+      this.lines.length > 0 && this.#body.childElementCount === 0
+        ? ` ${formatMessage("forms:noLineMatchesSearch")}`
+        : "";
+    this.#summary.textContent = formatMessage("forms:linesQuantity", {
+      filledCount,
+      lineCount: this.lines.length,
+      remark,
+    });
   }
 
   /** @param {SheetLine} line */
@@ -119,10 +134,13 @@ export class QuantitySheet {
     const input = createElement("input", { value: line.text, inputMode: "numeric", autocomplete: "off", ariaLabel });
     const [reference, remark] = [createElement("span"), createElement("td")];
     const updateRemark = () => {
-      reference.textContent = line.reference.toLocaleString();
+      reference.textContent = formatNumber(line.reference);
       const difference = parseQuantity(line.text) - line.reference;
       remark.textContent =
-        line.text && (Number.isNaN(difference) ? "not a whole number" : this.#options.describeDifference(difference));
+        line.text &&
+        (Number.isNaN(difference)
+          ? describeSeparator(line.text) || formatMessage("forms:notWholeNumberClause")
+          : this.#options.describeDifference(difference));
     };
     /** The states of `line` since its field got the focus. A scanner's keystrokes must not change the time of a figure. */
     let states = [{ ...line }];
@@ -184,7 +202,7 @@ export class QuantitySheet {
 
   #createLineForm() {
     const labels = [
-      { ...ITEM_FIELD, name: "new_item", label: "Item that is not listed", isOptional: true },
+      { ...ITEM_FIELD, name: "new_item", label: formatMessage("forms:itemNotListed"), isOptional: true },
       { ...LOT_FIELD, name: "new_lot" },
     ].map(createField);
     const [itemInput, lotInput] = labels.map((label) => /** @type {HTMLInputElement} */ (label.control));
@@ -192,7 +210,7 @@ export class QuantitySheet {
     const addLine = async () => {
       const [item, lot] = [await resolveItem(itemInput.value.trim()), lotInput.value.trim()];
       if (!this.lines.some((line) => line.item === item) && !(item && (await isPlausibleName("item", item))))
-        throw new InputError(`this device knows no item named “${isolateName(item)}”`);
+        throw new InputError(formatMessage("forms:deviceKnowsNoItem", { item: isolateName(item) }));
       const line = this.lines.find((other) => other.item === item && isSameName(other.lot, lot)) ?? {
         item,
         lot,
@@ -204,8 +222,10 @@ export class QuantitySheet {
       this.#body.querySelector("input")?.focus();
       return "";
     };
-    const button = createButton("Add the line", async () => {
-      alert.textContent = await addLine().catch((error) => `Not added: ${describeFailure(error)}.`);
+    const button = createButton(formatMessage("forms:addLine"), async () => {
+      alert.textContent = await addLine().catch((error) =>
+        formatMessage("forms:notAdded", { cause: describeFailure(error) }),
+      );
     });
     return createElement("div", { className: "fields" }, ...labels, button, alert);
   }

@@ -1,7 +1,5 @@
 // The page that sends, prints and receives waybills of many lines.
 
-/** @import {Handoff, Operation, Shipment, Stock} from "./api.js" */
-/** @import {PageRenderer} from "./pages.js" */
 import { generateShipmentCode, getAllItems, getJson } from "./api.js";
 import { createCloseButton, createPrintout, describeDispatchAge, openDeliveries } from "./deliveries.js";
 import {
@@ -9,17 +7,21 @@ import {
   createActions,
   createButton,
   createElement,
+  createName,
   createRowBadge,
   createTable,
   createWarning,
 } from "./dom.js";
 import { InputError, NOTE_FIELD, SITE_FIELD, TIME_FIELD } from "./fields.js";
 import { openListDialog } from "./history.js";
+/** @import {Handoff, Operation, Shipment, Stock} from "./api.js" */
+/** @import {PageRenderer} from "./pages.js" */
+import { formatMessage } from "./i18n.js";
 import { createReplacementButton } from "./matches.js";
 import { listOwnSites } from "./names.js";
 import { createReceiveButton } from "./receiving.js";
 import { QuantitySheet } from "./sheet.js";
-import { describeFailure, describeLines, describeOperation, isolateName } from "./text.js";
+import { describeFailure, describeLines, describeOperation, describeRoute, isolateName } from "./text.js";
 import { readBothViews } from "./views.js";
 import {
   addNamedShipments,
@@ -37,18 +39,19 @@ const MAX_DELIVERY_BUTTON_COUNT = 3;
 /** @param {string} shipment */
 function openWaybill(shipment) {
   return openListDialog(
-    "Give this waybill to the driver",
-    "The waybill is not available",
+    formatMessage("waybills:giveWaybillDriver"),
+    formatMessage("waybills:waybillNotAvailable"),
     async (container, signal) => {
       const { html, codes } = await getJson("/v1/waybill", { shipment }, signal);
       const { page, printButton } = createPrintout(html, signal);
       const codeInput = createElement("input", {
         name: "codes",
         readOnly: true,
+        dir: "ltr",
         value: codes.join(" "),
         onfocus: () => codeInput.select(),
       });
-      const codeLabel = createElement("label", {}, "Without a printer, send this text in a message", codeInput);
+      const codeLabel = createElement("label", {}, formatMessage("waybills:withoutPrinterSendText"), codeInput);
       container.append(createElement("div", { className: "fields" }, printButton, codeLabel), page);
     },
   );
@@ -57,8 +60,8 @@ function openWaybill(shipment) {
 /** The sheet has the stock of the form's source, with each item's lots in the order of their expiry. @param {HTMLFormElement} form */
 function createDispatchEditor(form) {
   const sheet = new QuantitySheet({
-    headings: ["On hand", "Send"],
-    describeDifference: (difference) => (difference > 0 ? "more than on hand" : ""),
+    headings: [formatMessage("common:hand"), formatMessage("waybills:send")],
+    describeDifference: (difference) => (difference > 0 ? formatMessage("waybills:moreThanHand") : ""),
   });
   const sourceInput = /** @type {HTMLInputElement} */ (form.elements.namedItem("from"));
   const alert = createElement("p", { role: "alert" });
@@ -75,13 +78,15 @@ function createDispatchEditor(form) {
     return "";
   };
   const showStock = async () => {
-    alert.textContent = await loadStock().catch((error) => `The stock is not available: ${describeFailure(error)}.`);
+    alert.textContent = await loadStock().catch((error) =>
+      formatMessage("waybills:stockNotAvailable", { cause: describeFailure(error) }),
+    );
   };
   sourceInput.onchange = showStock;
   showStock();
   const readValues = () => {
     const lines = sheet.readQuantities().filter(({ quantity }) => quantity > 0);
-    if (lines.length === 0) throw new InputError("no line has a quantity");
+    if (lines.length === 0) throw new InputError(formatMessage("common:noLineQuantity"));
     return { lines: lines.map(({ item, lot, quantity }) => ({ item, lot, quantity })) };
   };
   return { elements: [alert, sheet.element], readValues };
@@ -90,13 +95,13 @@ function createDispatchEditor(form) {
 /** @param {string[]} ownSites */
 function createSendButton(ownSites) {
   return createWriteButton(
-    "Send a waybill",
+    formatMessage("waybills:sendWaybill"),
     {
-      title: "Send a waybill",
+      title: formatMessage("waybills:sendWaybill"),
       fields: [
-        { ...SITE_FIELD, name: "from", label: "From site" },
-        { name: "to", label: "To site", nameKind: "site" },
-        { name: "waybill", label: "Waybill number", isOptional: true },
+        { ...SITE_FIELD, name: "from", label: formatMessage("common:fromSite") },
+        { name: "to", label: formatMessage("common:siteLabel"), nameKind: "site" },
+        { name: "waybill", label: formatMessage("waybills:waybillNumber"), isOptional: true },
         NOTE_FIELD,
         TIME_FIELD,
       ],
@@ -153,10 +158,10 @@ function createShipmentActions(row, strayNames, replacementButtons, ownSites) {
     "div",
     {},
     createActions(
-      createReceiveButton("Receive", ownSites, shipment),
-      createButton("Waybill", () => openWaybill(shipment)),
+      createReceiveButton(formatMessage("waybills:receive"), ownSites, shipment),
+      createButton(formatMessage("common:waybill"), () => openWaybill(shipment)),
       createCloseButton(shipment, row.waybill),
-      createOperationButton("Return", cancellation, {
+      createOperationButton(formatMessage("waybills:return"), cancellation, {
         fields: [NOTE_FIELD],
         findWarning: () => checkEarlyReceipts(listHandoffs(row)),
       }),
@@ -164,10 +169,14 @@ function createShipmentActions(row, strayNames, replacementButtons, ownSites) {
     ...replacementButtons,
     ...strayNames.map((receipt) =>
       createOperationButton(
-        `Match with ${isolateName(receipt)}`,
+        formatMessage("common:matchWith", { receipt: isolateName(receipt) }),
         { type: "shipment.join", shipment, receipt },
         {
-          title: `Match the receipt ${isolateName(receipt)} with waybill ${isolateName(row.waybill ?? shipment)}, which has ${describeLines(row.lines)}. This cannot be reversed.`,
+          title: formatMessage("waybills:matchReceiptWithWaybillWhich", {
+            receipt: isolateName(receipt),
+            waybill: isolateName(row.waybill ?? shipment),
+            lines: describeLines(row.lines),
+          }),
           fields: [NOTE_FIELD],
           className: "match",
         },
@@ -195,14 +204,19 @@ export async function renderShipments(query, status) {
     const replacementButtons =
       row.latest && (status.rules_version ?? 0) >= 5 ? createReplacementButtons(row.latest, receipts) : [];
     const cells = [
-      addDetail(waybill ?? shipment, waybill ? shipment : ""),
-      addDetail(`${isolateName(from)} to ${isolateName(to)}`, describeDispatchAge(dispatchedOn)),
+      addDetail(createName(waybill ?? shipment), waybill ? isolateName(shipment) : ""),
+      addDetail(describeRoute(from, to), describeDispatchAge(dispatchedOn)),
       createElement(
         "div",
         {},
-        `${row.latest ? "" : "Received or returned: "}${describeLines(lines)} `,
+        row.latest
+          ? describeLines(lines)
+          : formatMessage("waybills:receivedOrReturned", { lines: describeLines(lines) }),
+        " ",
         createRowBadge(row),
-        strayNames.length + replacementButtons.length > 0 ? createWarning("may be received already") : "",
+        strayNames.length + replacementButtons.length > 0
+          ? createWarning(formatMessage("waybills:mayReceivedAlready"))
+          : "",
       ),
       row.latest ? createShipmentActions(row.latest, strayNames, replacementButtons, ownSites) : "",
     ];
@@ -212,27 +226,31 @@ export async function renderShipments(query, status) {
     .filter(([, [{ from, to }]]) => ["", from, to].includes(query.site))
     .map(([name, lines]) => ({
       key: name,
-      cells: [name, `${isolateName(lines[0].from)} to ${isolateName(lines[0].to)}`, describeLines(lines)],
+      cells: [createName(name), describeRoute(lines[0].from, lines[0].to), describeLines(lines)],
     }));
   const elements = [
     createActions(
       createSendButton(ownSites),
-      createReceiveButton("Receive a waybill", ownSites),
+      createReceiveButton(formatMessage("common:receiveWaybill"), ownSites),
       ...(query.site ? [query.site] : ownSites.slice(0, MAX_DELIVERY_BUTTON_COUNT)).map((site) =>
-        createButton(`Deliveries of ${isolateName(site)}`, () => openDeliveries(site)),
+        createButton(formatMessage("waybills:deliveriesSite", { site: isolateName(site) }), () => openDeliveries(site)),
       ),
     ),
-    createTable(["Waybill", "Route", "In transit", ""], tableRows, "No shipment in transit matches."),
+    createTable(
+      [formatMessage("common:waybill"), formatMessage("waybills:route"), formatMessage("common:inTransit"), ""],
+      tableRows,
+      formatMessage("waybills:noShipmentTransitMatches"),
+    ),
   ];
   if (receiptRows.length > 0) {
     elements.push(
-      createElement("h2", {}, "Received, but not recorded as sent"),
-      createElement(
-        "p",
-        {},
-        "The sender's entry may not have arrived yet. If the sender has amended it, amend that line on the sender's stock card once more, to the same quantity.",
+      createElement("h2", {}, formatMessage("waybills:receivedButNotRecorded")),
+      createElement("p", {}, formatMessage("waybills:senderEntryMayNot")),
+      createTable(
+        [formatMessage("common:waybill"), formatMessage("waybills:route"), formatMessage("common:expected")],
+        receiptRows,
+        "",
       ),
-      createTable(["Waybill", "Route", "Expected"], receiptRows, ""),
     );
   }
   return { elements, next };

@@ -1,9 +1,11 @@
 // A clerk's sign-in with a PIN.
 
-/** @import {Status} from "./api.js" */
 import { deleteResource, getClerk, getJson, postJson, saveClerk } from "./api.js";
 import { OWNER_ACCESS } from "./app.js";
 import { createActions, createButton, createDialog, createElement, getElement, readForm } from "./dom.js";
+/** @import {Status} from "./api.js" */
+import { formatMessage } from "./i18n.js";
+import { normalizeDigits } from "./numbers.js";
 import { patchChildren } from "./redraw.js";
 import { describeFailure, isolateName } from "./text.js";
 
@@ -31,11 +33,11 @@ export async function refreshAccounts() {
   accounts = { items, current };
   const clerk = getClerk();
   const buttons = clerk?.token
-    ? [createButton(`Sign out ${isolateName(clerk.name)}`, signOut)]
+    ? [createButton(formatMessage("people:signOut", { name: isolateName(clerk.name) }), signOut)]
     : [
-        ...(listClerks().length > 0 ? [createButton("Sign in", openSignIn)] : []),
+        ...(listClerks().length > 0 ? [createButton(formatMessage("people:sign"), openSignIn)] : []),
         // After a session has ended, a write asks for a PIN until this is pressed.
-        ...(clerk && current.scope === "owner" ? [createButton("Continue as the owner", signOut)] : []),
+        ...(clerk && current.scope === "owner" ? [createButton(formatMessage("people:continueAsOwner"), signOut)] : []),
       ];
   patchChildren(getElement("clerk"), buttons);
 }
@@ -66,28 +68,31 @@ function openSignIn() {
   const form = createElement(
     "form",
     {},
-    createElement("h2", {}, "Sign in"),
-    createElement("label", {}, "Clerk", nameInput),
-    createElement("label", {}, "PIN", pinInput),
+    createElement("h2", {}, formatMessage("people:sign")),
+    createElement("label", {}, formatMessage("people:clerk"), nameInput),
+    createElement("label", {}, formatMessage("people:pin"), pinInput),
     alert,
     createActions(
-      createElement("button", { className: "primary" }, "Continue"),
-      createButton("Cancel", () => dialog.close()),
+      createElement("button", { className: "primary" }, formatMessage("people:continue")),
+      createButton(formatMessage("common:cancel"), () => dialog.close()),
     ),
   );
   const dialog = createDialog(form);
   if (options.length === 0) {
-    const advice = accounts.current?.scope === "owner" ? "press Continue as the owner" : `open ${OWNER_ACCESS}`;
-    alert.textContent = `This device has no clerk. To write, or to add one, ${advice}.`;
+    const advice =
+      accounts.current?.scope === "owner"
+        ? formatMessage("people:pressContinueAsOwner")
+        : formatMessage("people:openOwnerAccess", { ownerAccess: OWNER_ACCESS });
+    alert.textContent = formatMessage("people:deviceNoClerkWrite", { advice });
   }
   form.onsubmit = async (event) => {
     event.preventDefault();
     try {
-      saveClerk(await postJson("/v1/session", { name: nameInput.value, pin: readForm(form).pin }));
+      saveClerk(await postJson("/v1/session", { name: nameInput.value, pin: normalizeDigits(readForm(form).pin) }));
       await refreshAccounts();
       dialog.close("signed-in");
     } catch (error) {
-      alert.textContent = `Not signed in: ${describeFailure(error)}.`;
+      alert.textContent = formatMessage("people:notSigned", { cause: describeFailure(error) });
       pinInput.value = "";
     }
   };

@@ -1,9 +1,5 @@
 // A site's stocktake, on the screen or from a file, with a review of its variances.
 
-/** @import {Operation} from "./api.js" */
-/** @import {PageRenderer} from "./pages.js" */
-/** @import {FigureSet} from "./figures.js" */
-/** @import {SheetLine} from "./sheet.js" */
 import { downloadFile, getJson, postDraft } from "./api.js";
 import { getNodeTime } from "./clock.js";
 import { addDetail, createActions, createButton, createElement, createTable } from "./dom.js";
@@ -12,6 +8,11 @@ import { createFigureSet, discardFigures, readStoredLines, storeLine } from "./f
 import { openFileDialog, renderWarnings } from "./files.js";
 import { showPageFailure } from "./header.js";
 import { openListDialog } from "./history.js";
+/** @import {Operation} from "./api.js" */
+/** @import {PageRenderer} from "./pages.js" */
+/** @import {FigureSet} from "./figures.js" */
+/** @import {SheetLine} from "./sheet.js" */
+import { formatMessage, formatNumber } from "./i18n.js";
 import { isKnownName } from "./names.js";
 import { checkScannedQuantities, QuantitySheet } from "./sheet.js";
 import { describeChange, describeFailure, describeItem, describeProduct, describeTime, isolateName } from "./text.js";
@@ -32,20 +33,34 @@ function renderVariances(draft) {
     key: [line.item, line.lot],
     cells: [
       addDetail(describeItem(line), describeProduct(line)),
-      addDetail(line.ledger.toLocaleString(), line.has_moved ? "Later movements are kept." : ""),
-      line.counted.toLocaleString(),
+      addDetail(formatNumber(line.ledger), line.has_moved ? formatMessage("stocktake:laterMovementsKept") : ""),
+      formatNumber(line.counted),
       createElement("strong", {}, describeChange(line.variance)),
     ],
   }));
   const varianceCount = lines.filter(({ variance }) => variance !== 0).length;
-  const summary = `Counted lots: ${draft.lines.length}. With a variance: ${varianceCount}. Not counted, and unchanged: ${draft.uncounted_row_count}.`;
+  const summary = formatMessage("stocktake:countedLotsWithVariance", {
+    count: draft.lines.length,
+    varianceCount,
+    uncountedRowCount: draft.uncounted_row_count,
+  });
   return [
     ...renderWarnings(draft),
-    createElement("p", {}, summary, lines.length > rows.length ? ` The ${rows.length} largest variances follow.` : ""),
+    createElement(
+      "p",
+      {},
+      summary,
+      lines.length > rows.length ? ` ${formatMessage("stocktake:largestVariancesFollow", { count: rows.length })}` : "",
+    ),
     createTable(
-      ["Item", "Ledger", "Counted", "Variance"],
+      [
+        formatMessage("common:item"),
+        formatMessage("common:ledger"),
+        formatMessage("stocktake:counted"),
+        formatMessage("stocktake:variance"),
+      ],
       rows,
-      draft.lines.length > 0 ? "No figure of these lots differs from the ledger." : "",
+      draft.lines.length > 0 ? formatMessage("stocktake:noFigureTheseLots") : "",
     ),
   ];
 }
@@ -53,17 +68,17 @@ function renderVariances(draft) {
 /** Each count is its own entry, so that a concurrent count of one lot rejects no other. @param {StocktakeDraft} draft @param {FigureSet} [figureSet] @param {() => void} [onSaved] */
 function openReview(draft, figureSet, onSaved) {
   const readValues = () => {
-    if (draft.operations.length === 0) throw new InputError("no count is left to save");
+    if (draft.operations.length === 0) throw new InputError(formatMessage("stocktake:noCountLeftSave"));
     return {};
   };
   openWriteDialog({
-    title: `Review the stocktake of ${isolateName(draft.site)}`,
+    title: formatMessage("stocktake:reviewStocktake", { site: isolateName(draft.site) }),
     fields: [NOTE_FIELD],
     createEditor: () => ({ elements: renderVariances(draft), readValues }),
     buildRequest: (values) => ({
       path: "/v1/operations",
       body: { entries: draft.operations.map((operation) => ({ ...values, ...operation })) },
-      description: `Count ${draft.lines.length} ${draft.lines.length === 1 ? "lot" : "lots"} at ${isolateName(draft.site)}`,
+      description: formatMessage("stocktake:countLots", { count: draft.lines.length, site: isolateName(draft.site) }),
       figureSet,
     }),
     onSaved,
@@ -73,7 +88,7 @@ function openReview(draft, figureSet, onSaved) {
 /** @param {QuantitySheet} sheet */
 function formatCounts(sheet) {
   const lines = sheet.readQuantities();
-  if (lines.length === 0) throw new InputError("no line has a quantity");
+  if (lines.length === 0) throw new InputError(formatMessage("common:noLineQuantity"));
   return JSON.stringify(
     lines.map(({ item, lot, quantity, stamp, countedAt }) => ({
       item,
@@ -88,12 +103,12 @@ function formatCounts(sheet) {
 /** @param {string} site */
 function openSheet(site) {
   return openListDialog(
-    `Stocktake of ${isolateName(site)}`,
-    "The sheet is not available",
+    formatMessage("stocktake:stocktakeSite", { site: isolateName(site) }),
+    formatMessage("stocktake:sheetNotAvailable"),
     async (container, signal) => {
       const { items } = await getJson("/v1/stocktake-sheet", { site }, signal);
       const sheet = new QuantitySheet({
-        headings: ["Ledger", "Counted"],
+        headings: [formatMessage("common:ledger"), formatMessage("stocktake:counted")],
         describeDifference: (difference) => (difference ? describeChange(difference) : ""),
         allowsNewLines: true,
         onInput: (line) => {
@@ -117,7 +132,7 @@ function openSheet(site) {
       };
       const alert = createElement("p", { role: "alert" });
       const reviewButton = createButton(
-        "Review",
+        formatMessage("stocktake:review"),
         async () => {
           reviewButton.disabled = true;
           try {
@@ -126,15 +141,15 @@ function openSheet(site) {
             await checkScannedQuantities(sheet.readQuantities());
             openReview(await postDraft("stocktake", counts, { site }), figureSet, closeSheet);
           } catch (error) {
-            alert.textContent = `The review is not available: ${describeFailure(error)}.`;
+            alert.textContent = formatMessage("stocktake:reviewNotAvailable", { cause: describeFailure(error) });
           }
           reviewButton.disabled = false;
         },
         "primary",
       );
       const discardButton = createButton(
-        "Discard the figures",
-        () => confirm("Discard every figure on this sheet?") && discardSheet(),
+        formatMessage("stocktake:discardFigures"),
+        () => confirm(formatMessage("stocktake:discardEveryFigureSheet")) && discardSheet(),
       );
       const [startTime] = storedLines.map(({ countedAt }) => countedAt).sort();
       if (startTime)
@@ -142,7 +157,7 @@ function openSheet(site) {
           createElement(
             "p",
             { className: "remark" },
-            `This continues the unsaved stocktake of ${describeTime(startTime)}.`,
+            formatMessage("stocktake:continuesUnsavedStocktake", { time: describeTime(startTime) }),
           ),
         );
       container.append(
@@ -154,8 +169,8 @@ function openSheet(site) {
 }
 
 function openStocktakeFile() {
-  const hint = "Select a filled sheet, or any CSV or .xlsx file with the columns item, lot and counted.";
-  return openFileDialog("Upload a stocktake", hint, "stocktake", (draft, closeDialog) => {
+  const hint = formatMessage("stocktake:selectFilledSheetOr");
+  return openFileDialog(formatMessage("stocktake:uploadStocktake"), hint, "stocktake", (draft, closeDialog) => {
     closeDialog();
     openReview(draft);
     return [];
@@ -164,24 +179,20 @@ function openStocktakeFile() {
 
 /** @type {PageRenderer} */
 export async function renderStocktake({ site }) {
-  const uploadButton = createButton("Upload a filled sheet", openStocktakeFile);
+  const uploadButton = createButton(formatMessage("stocktake:uploadFilledSheet"), openStocktakeFile);
   if (!isKnownName("site", site)) {
     return {
-      elements: [createElement("p", {}, "Enter a site above to count it."), createActions(uploadButton)],
+      elements: [createElement("p", {}, formatMessage("stocktake:enterSiteAboveCount")), createActions(uploadButton)],
       next: null,
     };
   }
   const downloadSheet = () =>
     downloadFile("/v1/stocktake-sheet", { site, csv: "true" }, `stocktake ${site}.csv`).catch(showPageFailure);
   const elements = [
-    createElement(
-      "p",
-      {},
-      `Open or download the sheet of ${isolateName(site)} just before you count. You see the variances before anything is saved, and a lot without a figure stays as it is.`,
-    ),
+    createElement("p", {}, formatMessage("stocktake:openOrDownloadSheet", { site: isolateName(site) })),
     createActions(
-      createButton("Count on this screen", () => openSheet(site), "primary"),
-      createButton("Download the sheet", downloadSheet),
+      createButton(formatMessage("stocktake:countScreen"), () => openSheet(site), "primary"),
+      createButton(formatMessage("stocktake:downloadSheet"), downloadSheet),
       uploadButton,
     ),
   ];

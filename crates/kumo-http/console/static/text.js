@@ -3,89 +3,66 @@
 /** @import {Operation} from "./api.js" */
 import { ApiError } from "./api.js";
 import { formatEarliestUtcDate, formatUtcDate } from "./clock.js";
-import { direction, formatMessage, formatTime, locale } from "./i18n.js";
+import {
+  formatDate,
+  formatList,
+  formatMessage,
+  formatNumber,
+  formatTime,
+  hasMessage,
+  isolateName,
+  locale,
+} from "./i18n.js";
+import { cleanMessage, describeMessage } from "./node_messages.js";
 
-const BIDIRECTIONAL_PATTERN = /[\u0590-\u08ff\ufb1d-\ufefc\u{1e800}-\u{1efff}\p{Bidi_Control}]/u;
+export { describeMessage, isolateName };
+
 /** Matches the results of `generateName`, which tell a reader nothing. */
 const GENERATED_NAME_PATTERN = /^[0-9a-f]{16}$/;
 const MAX_DESCRIBED_LINES = 3;
+/** The node joins a clerk and the supervisor who has approved the entry in its `operator`. */
+const APPROVAL_SEPARATOR = "; approved by ";
 /** The paper number of each shipment code whose dispatch has been read. A receipt has only the code. @type {Map<string, string | undefined>} */
 export const paperNumbers = new Map();
 
-/** @type {Record<string, string>} */
-const REASONS = {
-  insufficient_stock: "there is not enough unreserved stock",
-  not_found: "it no longer exists",
-  // Rules version 1 gives this reason for an `instance` that the view no longer has.
-  malformed: "it no longer exists",
-  not_owner: "it belongs to another member",
-  already_exists: "that name is already in use",
-  already_claimed: "the task is already claimed",
-  concurrent_count: "someone else counted this stock meanwhile",
-  excess_quantity: "the quantity is more than was sent",
-  lot_held: "the lot is on hold until an admin releases it",
-  site_not_allowed: "the device may not change the stock of that site; an admin can allow or record it",
-  overflow: "the balance would be too large",
-  retry_undecidable: "it may repeat an earlier write, so check the history",
-  writer_revoked: "the device is no longer a writer",
-  waived: "a copy turned up after the write was given up as lost, so it may have been entered again",
-};
-
-/** Replaces the UTC times in a `message` of the node by local ones. @param {string} message */
-export function localizeTimes(message) {
-  return message.replace(/\d{4}-\d\d-\d\dT\d\d:\d\d:\d\d(\.\d+)?Z/g, (time) => describeTime(time));
-}
-
-/** Removes from a `message` of the node what is meant for programs. The caller says whether a write is saved. @param {string} message */
-export function describeMessage(message) {
-  const describeList = (/** @type {string} */ list) => list.slice(1, -1).replace(/"((?:[^"\\]|\\.)*)"/g, "“$1”");
-  return localizeTimes(message)
-    .replace("nothing was saved: ", "")
-    .replace(/; [^;]*`precheck=false`[^;]*/, "")
-    .replace(/, or set `(additional|override_escrow)`[^;]*/g, "")
-    .replace(/ (with|for) `(stock\.count|(item|site|lot)\.set|member\.set_sites)`(, which ensures a share)?/g, "")
-    .replace("give `occurred_at`", "give the time")
-    .replace(/`stock\.adjust` disposes of it/g, "dispose of it on the Lots page")
-    .replace(/\[("(?:[^"\\]|\\.)*"(, )?)+\]/g, describeList)
-    .replace(/`([^`]*)`/g, "“$1”");
-}
-
 /** @param {string} reason @param {Record<string, any>} operation The rejected operation. @returns {string} */
 export function describeReason(reason, operation = {}, message = reason) {
-  const fallback = describeMessage(message);
+  const englishText = cleanMessage(message);
+  const fallback = describeMessage(message, reason);
   const { type } = operation;
   if (reason === "lot_expired" || message.includes(" on hold, spelled ") || message.includes("; also refused: "))
     return fallback;
-  if (/the code .*(; compare it with the waybill|has probably been received)/.test(fallback)) return fallback;
-  if (reason === "not_found" && type === "shipment.receive" && /has been received or cancelled with/.test(fallback))
-    return "this waybill is already accepted or cancelled with these goods";
+  if (/the code .*(; compare it with the waybill|has probably been received)/.test(englishText)) return fallback;
+  if (reason === "not_found" && type === "shipment.receive" && /has been received or cancelled with/.test(englishText))
+    return formatMessage("operations:waybillAlreadyAcceptedOr");
   // Only the node's message names the line.
   if (
     (operation.lines || operation.entries || ["entry.reverse", "entry.amend", "lot.set"].includes(type)) &&
-    fallback !== reason
+    message !== reason
   )
     return fallback;
   if (type === "batch") {
     // The node does not report which operation of a batch it rejected.
-    const texts = operation.operations.map((/** @type {Operation} */ part) => describeReason(reason, part, fallback));
-    return [...new Set(texts)].join(", or ");
+    const texts = operation.operations.map((/** @type {Operation} */ part) => describeReason(reason, part, message));
+    return [...new Set(texts)].reduce((first, second) => formatMessage("operations:orFirst", { first, second }));
   }
-  if (reason === "already_exists" && type === "lot.set")
-    return "the lot has another expiry date, which an admin can change";
+  if (reason === "already_exists" && type === "lot.set") return formatMessage("operations:lotAnotherExpiryDate");
   if (reason === "insufficient_stock" && type === "stock.count")
-    return "the balance would be below the reserved quantity, or below 0";
+    return formatMessage("operations:balanceWouldBelowReserved");
   if (reason === "insufficient_stock" && operation.reservation && type !== "stock.reserve")
-    return "there is not enough left of the reservation";
-  if (reason === "not_found" && type === "handoff.accept" && operation.from) {
-    return `this waybill is already accepted${operation.observed_to ? " or cancelled, or its offer was rejected" : ""}`;
-  }
-  if (reason === "not_owner" && / is protected, .* its quantity is in doubt/.test(fallback))
-    return "the item is protected, and its quantity is in doubt; count it first";
+    return formatMessage("operations:thereNotEnoughLeft");
+  if (reason === "not_found" && type === "handoff.accept" && operation.from)
+    return operation.observed_to
+      ? formatMessage("operations:waybillAlreadyAcceptedOrCancelled")
+      : formatMessage("operations:waybillAlreadyAccepted");
+  if (reason === "not_owner" && / is protected, .* its quantity is in doubt/.test(englishText))
+    return formatMessage("operations:itemProtectedQuantityDoubt");
   // Only the node's message says who has the goods, or whom the protection waits for.
-  if (/ (is|has become) protected, and /.test(fallback)) return fallback;
-  if (reason === "not_owner" && type === "stock.reserve")
-    return "the item is protected, so only the site's escrow owner can reserve it";
-  return REASONS[reason] ?? fallback;
+  if (/ (is|has become) protected, and /.test(englishText)) return fallback;
+  if (reason === "not_owner" && type === "stock.reserve") return formatMessage("operations:itemProtectedSoOnly");
+  // Rules version 1 gives `malformed` for an `instance` that the view no longer has.
+  const key = `reasons:${reason === "malformed" ? "not_found" : reason}`;
+  return hasMessage(key) ? formatMessage(key) : fallback;
 }
 
 /** Returns undefined if there is none. @param {(string | false | undefined)[]} questions */
@@ -96,107 +73,178 @@ export function joinQuestions(...questions) {
 /** @param {string[]} names */
 function describeShareRequest(names) {
   const sites = [...new Set(names)].map(isolateName);
-  return sites.length > 0 ? `Request shares at ${sites.join(", ")}` : "Request no further shares";
-}
-
-/** Like `createName`, within a message: the name and the words around it cannot reorder each other. @param {string} name */
-export function isolateName(name = "") {
-  if (!name || (direction === "ltr" && !BIDIRECTIONAL_PATTERN.test(name))) return name;
-  return `\u2068${name.replace(/[\u2066-\u2069]/g, "")}\u2069`;
+  return sites.length > 0
+    ? formatMessage("operations:requestShares", { sites: formatList(sites) })
+    : formatMessage("operations:requestNoFurtherShares");
 }
 
 /** @param {{item?: string, lot?: string, [field: string]: unknown}} row */
 export function describeItem({ item, lot }) {
-  return lot ? `${isolateName(item)} (lot ${isolateName(lot)})` : isolateName(item);
+  return lot
+    ? formatMessage("operations:lotItem", { item: isolateName(item), lot: isolateName(lot) })
+    : isolateName(item);
 }
 
 /** What the catalogue and the lot add to a row. @param {{item: string, name?: string | null, unit?: string | null, expires_on?: string | null, held?: boolean}} row */
 export function describeProduct({ item, name, unit, expires_on: expiresOn, held }) {
   const expiry = expiresOn && describeExpiry(expiresOn);
-  return [name !== item && name, unit, expiry, held && "On hold"]
+  return [name !== item && name, unit, expiry, held && formatMessage("operations:hold")]
     .flatMap((text) => (text ? isolateName(text) : []))
     .join(" · ");
 }
 
 /** @param {string} expiresOn */
 function describeExpiry(expiresOn) {
-  if (expiresOn < formatEarliestUtcDate()) return `Expired on ${expiresOn}`;
-  return `${expiresOn < formatUtcDate() ? "May have expired" : "Expires"} on ${expiresOn}`;
+  const date = formatDate(expiresOn);
+  if (expiresOn < formatEarliestUtcDate()) return formatMessage("operations:expiredDate", { date });
+  return expiresOn < formatUtcDate()
+    ? formatMessage("operations:mayExpired", { date })
+    : formatMessage("operations:expiresDate", { date });
 }
 
 /** @param {number} change */
 export function describeChange(change) {
-  return change.toLocaleString([], { signDisplay: "exceptZero" });
+  return formatNumber(change, { signDisplay: "exceptZero" });
 }
 
 /** @param {unknown} error The failure of a request, or of reading a form. */
 export function describeFailure(error) {
-  if (error instanceof ApiError) return describeMessage(error.message);
-  return error instanceof Error && error.name === "InputError" ? error.message : "the node did not answer";
+  if (error instanceof ApiError) return describeMessage(error.message, error.code);
+  return error instanceof Error && error.name === "InputError"
+    ? error.message
+    : formatMessage("operations:nodeDidNotAnswer");
+}
+
+/** @param {string} operator */
+export function describeOperator(operator) {
+  const [clerk, supervisor] = operator.split(APPROVAL_SEPARATOR).map((name) => isolateName(name));
+  return supervisor ? formatMessage("operations:approvedBy", { clerk, supervisor }) : clerk;
 }
 
 /** The notes and operators of an operation, or of a stock card's line. @param {Record<string, any>} source @returns {string} */
 export function describeNotes({ note, operator, override_escrow: overridesEscrow, operations = [] }) {
   const texts = [
     note && isolateName(note),
-    operator && `Operator: ${isolateName(operator)}`,
-    overridesEscrow && "Overrides the device's share",
+    operator && formatMessage("operations:operatorOperator", { operator: describeOperator(operator) }),
+    overridesEscrow && formatMessage("operations:overridesDeviceShare"),
   ];
   return [...new Set([...texts, ...operations.map(describeNotes)].filter(Boolean))].join(" · ");
 }
 
+/** @param {{item?: string, lot?: string, quantity?: number, [field: string]: unknown}} line */
+export function describeGoods(line) {
+  return formatMessage("common:quantityItem", { quantity: line.quantity, item: describeItem(line) });
+}
+
+/** Lists `texts`, which are the first ones of `totalCount`. @param {string[]} texts @param {number} totalCount */
+export function describeFirstOf(texts, totalCount) {
+  const list = formatList(texts);
+  return totalCount > texts.length
+    ? formatMessage("operations:moreList", { list, otherCount: totalCount - texts.length })
+    : list;
+}
+
 /** @param {{item: string, quantity?: number}[]} lines */
 export function describeLines(lines = []) {
-  const texts = lines.slice(0, MAX_DESCRIBED_LINES).map((line) => `${line.quantity} × ${describeItem(line)}`);
-  return texts.join(", ") + (lines.length > texts.length ? ` and ${lines.length - texts.length} more` : "");
+  return describeFirstOf(lines.slice(0, MAX_DESCRIBED_LINES).map(describeGoods), lines.length);
+}
+
+/** @param {string} from @param {string} to */
+export function describeRoute(from, to) {
+  return formatMessage("common:fromToTo", { from: isolateName(from), to: isolateName(to) });
+}
+
+/** @param {string[]} texts */
+export function joinClauses(texts) {
+  return texts.join(formatMessage("common:clauseSeparator"));
 }
 
 /** @param {Operation} operation @returns {Record<string, string>} */
 function describeEscrow(operation) {
-  const goods = `${describeItem(operation)} at ${isolateName(operation.site ?? "")}`;
+  const goods = formatMessage("common:itemAtSite", {
+    item: describeItem(operation),
+    site: isolateName(operation.site ?? ""),
+  });
   /** @type {{holder: string, quantity: number}[]} */
   const shares = operation.shares ?? [];
-  /** @param {string} preposition */
-  const describeShares = (preposition) =>
-    shares.map(({ holder, quantity }) => `${quantity} ${preposition} ${isolateName(holder)}`).join(", ") || "nothing";
+  /** @param {(share: {holder: string, quantity: number}) => string} describeShare */
+  const describeShares = (describeShare) =>
+    formatList(shares.map(({ holder, quantity }) => describeShare({ holder: isolateName(holder), quantity }))) ||
+    formatMessage("operations:nothing");
   const member = isolateName(operation.member ?? "");
   return {
     "escrow.request": describeShareRequest([operation.own_site ?? [], operation.sites ?? []].flat()),
-    "escrow.acknowledge": `Acknowledge the protection of ${describeItem(operation)}`,
-    "escrow.loss": "Request a recount of earlier protected deliveries",
-    "escrow.recount": `Request a recount of ${goods}`,
-    "escrow.divide": `Divide ${goods}: ${describeShares("for")}`,
-    "escrow.grant": `Pass on a share of ${goods}: ${describeShares("to")}`,
-    "escrow.return": `Return ${operation.quantity} × ${goods} from the share of ${isolateName(operation.holder ?? "")}`,
-    "escrow.demand": operation.quantity > 0 ? `Ask for ${operation.quantity} × ${goods}` : `Stop asking for ${goods}`,
-    "escrow.offer": `${operation.deadline_ms > 0 ? "Offer" : "Stop offering"} a share of ${goods} to ${member}`,
-    "escrow.accept": `Accept shares of ${goods}: ${describeShares("from")}`,
+    "escrow.acknowledge": formatMessage("operations:acknowledgeProtection", { item: describeItem(operation) }),
+    "escrow.loss": formatMessage("operations:requestRecountEarlierProtected"),
+    "escrow.recount": formatMessage("operations:requestRecount", { goods }),
+    "escrow.divide": formatMessage("operations:divideGoods", {
+      goods,
+      shares: describeShares(({ quantity, holder }) =>
+        formatMessage("operations:quantityForHolder", { quantity, holder }),
+      ),
+    }),
+    "escrow.grant": formatMessage("operations:passShare", {
+      goods,
+      shares: describeShares(({ quantity, holder }) =>
+        formatMessage("operations:quantityToHolder", { quantity, holder }),
+      ),
+    }),
+    "escrow.return": formatMessage("operations:returnFromShare", {
+      quantity: operation.quantity,
+      goods,
+      holder: isolateName(operation.holder ?? ""),
+    }),
+    "escrow.demand":
+      operation.quantity > 0
+        ? formatMessage("operations:askQuantity", { quantity: operation.quantity, goods })
+        : formatMessage("operations:stopAsking", { goods }),
+    "escrow.offer":
+      operation.deadline_ms > 0
+        ? formatMessage("operations:offerShare", { goods, member })
+        : formatMessage("operations:stopOfferingShare", { goods, member }),
+    "escrow.accept": formatMessage("operations:acceptShares", {
+      goods,
+      shares: describeShares(({ quantity, holder }) => formatMessage("operations:fromQuantity", { quantity, holder })),
+    }),
   };
 }
 
 /** @param {Operation} operation @returns {Record<string, string>} */
 function describePolicies(operation) {
-  const sites = operation.sites?.map((/** @type {string} */ site) => isolateName(site)).join(", ") ?? "every site";
+  const sites = operation.sites
+    ? formatList(operation.sites.map((/** @type {string} */ site) => isolateName(site)))
+    : formatMessage("operations:everySite");
   return {
-    "item.set": `Set the item ${describeItem(operation)} in the catalogue${operation.protected ? ", protected" : ""}`,
-    "site.set": `Set the site ${isolateName(operation.site ?? "")}`,
-    "escrow.transfer": `Pass the protected stock to ${isolateName(operation.owner ?? "")}`,
-    "lot.set": `Set the expiry of ${describeItem(operation)} to ${operation.expires_on}`,
-    "lot.hold": `Hold ${describeItem(operation)} as ${isolateName(operation.hold)}`,
-    "lot.release": `Release the hold ${isolateName(operation.hold)}`,
-    "member.set_sites": `Allow ${isolateName(operation.member)} at ${sites || "no site"}`,
-    "stock.reconcile": "Reconcile counts with concurrent movements",
-    "clock.verify": "Verify the device's clock",
+    "item.set": operation.protected
+      ? formatMessage("operations:setItemCatalogueProtected", { item: describeItem(operation) })
+      : formatMessage("operations:setItemCatalogue", { item: describeItem(operation) }),
+    "site.set": formatMessage("operations:setSite", { site: isolateName(operation.site ?? "") }),
+    "escrow.transfer": formatMessage("operations:passProtectedStock", { owner: isolateName(operation.owner ?? "") }),
+    "lot.set": formatMessage("operations:setExpiry", {
+      item: describeItem(operation),
+      date: formatDate(operation.expires_on),
+    }),
+    "lot.hold": formatMessage("operations:holdAs", {
+      item: describeItem(operation),
+      hold: isolateName(operation.hold),
+    }),
+    "lot.release": formatMessage("operations:releaseHold", { hold: isolateName(operation.hold) }),
+    "member.set_sites": formatMessage("operations:allowMember", {
+      member: isolateName(operation.member),
+      sites: sites || formatMessage("operations:noSite"),
+    }),
+    "stock.reconcile": formatMessage("operations:reconcileCountsWithConcurrent"),
+    "clock.verify": formatMessage("operations:verifyDeviceClock"),
     ...describeEscrow(operation),
     // These automatic entries lack the usual effect of their type.
     ...(operation.note?.startsWith("automatic acknowledgement of the protection") && {
-      "item.set": `Acknowledge the protection of ${describeItem(operation)}`,
+      "item.set": formatMessage("operations:acknowledgeProtection", { item: describeItem(operation) }),
     }),
     ...(operation.note?.startsWith("automatic request for the shares") && {
       "member.set_sites": describeShareRequest(operation.sites ?? []),
     }),
     ...(operation.note?.startsWith("automatic notice") && {
-      "escrow.transfer": "Request a recount of earlier protected deliveries",
+      "escrow.transfer": formatMessage("operations:requestRecountEarlierProtected"),
     }),
   };
 }
@@ -216,18 +264,35 @@ export function describeOperation(source, subjects = {}) {
   const operation = { ...Object.fromEntries(observed), ...subject, ...source };
   const { type } = operation;
   const [site, from, to] = [operation.site, operation.from, operation.to].map((name) => isolateName(name ?? ""));
-  const goods = `${operation.quantity} × ${describeItem(operation)}`;
-  const taskName = GENERATED_NAME_PATTERN.test(operation.task) ? "whose title this device lacks" : operation.task;
-  const task = operation.title === undefined ? taskName : `“${isolateName(operation.title)}”`;
+  const goods = describeGoods(operation);
+  const taskName = GENERATED_NAME_PATTERN.test(operation.task)
+    ? formatMessage("operations:whoseTitleDeviceLacks")
+    : isolateName(operation.task);
+  const task =
+    operation.title === undefined
+      ? taskName
+      : formatMessage("common:titleTitle", { title: isolateName(operation.title) });
   // A subject's `quantity` is what was reserved at first.
   const remainingQuantity = subject?.type === "stock.reserve" ? subject.remaining_quantity : operation.quantity;
-  const remainder = remainingQuantity === undefined ? "the remaining" : `${remainingQuantity} ×`;
-  const reservation = operation.item ? `of ${remainder} ${describeItem(operation)} at ${site}` : operation.reservation;
+  const remainder =
+    remainingQuantity === undefined
+      ? formatMessage("operations:remainingItem", { item: describeItem(operation) })
+      : describeGoods({ ...operation, quantity: remainingQuantity });
+  const reservation = operation.item
+    ? formatMessage("operations:ofRemainderAtSite", { remainder, site })
+    : isolateName(operation.reservation);
   const code = operation.handoff ?? operation.shipment;
   const name = operation.waybill ?? paperNumbers.get(code) ?? code;
-  const waybill = name && !GENERATED_NAME_PATTERN.test(name) ? `, waybill ${isolateName(name)}` : "";
-  const handoff = operation.item ? `of ${goods}${from && ` from ${from}`} to ${to}${waybill}` : operation.handoff;
-  const shipment = `${describeLines(operation.lines)} from ${from} to ${to}${waybill}`;
+  const waybill =
+    name && !GENERATED_NAME_PATTERN.test(name)
+      ? formatMessage("operations:waybillName", { name: isolateName(name) })
+      : "";
+  const handoff = operation.item
+    ? from
+      ? formatMessage("operations:fromGoods", { goods, from, to, waybill })
+      : formatMessage("operations:ofGoodsToTo", { goods, to, waybill })
+    : isolateName(operation.handoff);
+  const shipment = formatMessage("operations:fromLines", { lines: describeLines(operation.lines), from, to, waybill });
   const isClosure =
     type === "shipment.receive" &&
     site === to &&
@@ -235,45 +300,68 @@ export function describeOperation(source, subjects = {}) {
   /** @type {Record<string, string>} */
   const descriptions = {
     ...describePolicies(operation),
-    "stock.receive": `Receive ${goods} at ${site}`,
-    "stock.issue": `Issue ${goods} at ${site}`,
-    "stock.move": `Move ${goods} from ${from} to ${to}`,
-    "stock.reserve": `Reserve ${goods} at ${site}`,
-    "stock.adjust": `Adjust ${describeItem(operation)} at ${site} by ${operation.delta}`,
-    "stock.count": `Count ${operation.counted} × ${describeItem(operation)} at ${site}`,
-    "stock.release": `Release reservation ${reservation}`,
-    "task.create": `Create task ${task} at ${site}`,
-    "task.claim": `Claim task ${task}`,
-    "task.release": `Release task ${task}`,
-    "task.complete": `Complete task ${task}`,
-    "task.handoff": `Pass task ${task} to ${to}`,
-    "handoff.offer": `Send ${goods} from ${from} to ${to}${waybill}`,
-    "handoff.accept": `Accept handoff ${handoff}`,
-    "handoff.cancel": `Cancel handoff ${handoff}`,
-    "shipment.dispatch": `Send ${shipment}`,
+    "stock.receive": formatMessage("operations:receiveGoods", { goods, site }),
+    "stock.issue": formatMessage("operations:issueGoods", { goods, site }),
+    "stock.move": formatMessage("operations:moveFrom", { goods, from, to }),
+    "stock.reserve": formatMessage("operations:reserveGoods", { goods, site }),
+    "stock.adjust": formatMessage("operations:adjustBy", {
+      item: describeItem(operation),
+      site,
+      delta: operation.delta,
+    }),
+    "stock.count": formatMessage("operations:countCounted", {
+      counted: operation.counted,
+      item: describeItem(operation),
+      site,
+    }),
+    "stock.release": formatMessage("operations:releaseReservation", { reservation }),
+    "task.create": formatMessage("operations:createTask", { task, site }),
+    "task.claim": formatMessage("operations:claimTask", { task }),
+    "task.release": formatMessage("operations:releaseTask", { task }),
+    "task.complete": formatMessage("operations:completeTask", { task }),
+    "task.handoff": formatMessage("operations:passTask", { task, to }),
+    "handoff.offer": formatMessage("operations:sendFrom", { goods, from, to, waybill }),
+    "handoff.accept": formatMessage("operations:acceptHandoff", { handoff }),
+    "handoff.cancel": formatMessage("operations:cancelHandoff", { handoff }),
+    "shipment.dispatch": formatMessage("operations:sendShipment", { shipment }),
     "shipment.receive": isClosure
-      ? `Close as short: ${describeLines(operation.lines.map((/** @type {any} */ line) => ({ ...line, quantity: line.expected })))} from ${from} to ${to}${waybill}`
-      : `${site === to ? "Receive" : "Return"} ${shipment}`,
-    "shipment.join": `Match the receipt ${isolateName(operation.receipt)} with its shipment${waybill}`,
-    "loss.acknowledge": `Acknowledge the loss of ${goods} at ${site}`,
-    "conflict.resolve": `Close a conflict without a change${target}`,
-    "conflict.correct": `Record the movement of a conflict${target}`,
-    "entry.reverse": `Reverse an entry${target}`,
+      ? formatMessage("operations:closeAsShortFrom", {
+          lines: describeLines(
+            operation.lines.map((/** @type {any} */ line) => ({ ...line, quantity: line.expected })),
+          ),
+          from,
+          to,
+          waybill,
+        })
+      : site === to
+        ? formatMessage("operations:receiveShipment", { shipment })
+        : formatMessage("operations:returnShipment", { shipment }),
+    "shipment.join": formatMessage("operations:matchReceiptWithShipment", {
+      receipt: isolateName(operation.receipt),
+      waybill,
+    }),
+    "loss.acknowledge": formatMessage("operations:acknowledgeLoss", { goods, site }),
+    "conflict.resolve": formatMessage("operations:closeConflictWithoutChange", { target }),
+    "conflict.correct": formatMessage("operations:recordMovementConflict", { target }),
+    "entry.reverse": formatMessage("operations:reverseEntry", { target }),
     "entry.amend":
       operation.quantity === undefined
-        ? `Amend a receipt to expect ${operation.expected} × ${describeItem(operation)}`
-        : `Amend a line to ${goods}${target}`,
-    "order.create": `Order ${describeLines(operation.lines)} from ${from} for ${site}`,
-    "order.approve": `Approve the order ${isolateName(operation.order ?? "")} of ${site}`,
-    "order.close": `Close the order ${isolateName(operation.order ?? "")} of ${site}`,
-    "kv.put": `Set the key ${isolateName(operation.key)}`,
-    "kv.patch": `Change the key ${isolateName(operation.key)}`,
-    "kv.delete": `Delete the key ${isolateName(operation.key)}`,
-    "kv.transact": "Change keys in a transaction",
+        ? formatMessage("operations:amendReceiptExpect", {
+            expected: operation.expected,
+            item: describeItem(operation),
+          })
+        : formatMessage("operations:amendLine", { goods, target }),
+    "order.create": formatMessage("operations:orderFrom", { lines: describeLines(operation.lines), from, site }),
+    "order.approve": formatMessage("operations:approveOrder", { order: isolateName(operation.order ?? ""), site }),
+    "order.close": formatMessage("operations:closeOrder", { order: isolateName(operation.order ?? ""), site }),
+    "kv.put": formatMessage("operations:setKey", { key: isolateName(operation.key) }),
+    "kv.patch": formatMessage("operations:changeKey", { key: isolateName(operation.key) }),
+    "kv.delete": formatMessage("operations:deleteKey", { key: isolateName(operation.key) }),
+    "kv.transact": formatMessage("operations:changeKeysTransaction"),
   };
   if (type === "batch")
-    return operation.operations.map((/** @type {Operation} */ part) => describeOperation(part, subjects)).join("; ");
-  return descriptions[type] ?? JSON.stringify(source);
+    return joinClauses(operation.operations.map((/** @type {Operation} */ part) => describeOperation(part, subjects)));
+  return descriptions[type] ?? isolateName(JSON.stringify(source));
 }
 
 /** @param {number} seconds */
@@ -289,16 +377,4 @@ export function describeAge(seconds) {
 /** @param {number | string} time Milliseconds since the epoch, or an ISO 8601 string. */
 export function describeTime(time) {
   return formatTime(time);
-}
-
-/** Parses decimal digits of any script. Returns NaN for other text. @param {string} text */
-export function parseQuantity(text) {
-  if (!/^\p{Nd}+$/u.test(text)) return Number.NaN;
-  // Unicode encodes each script's digits as ten consecutive code points, in ascending order.
-  const parseDigit = (/** @type {string} */ digit) => {
-    let precedingCount = 0;
-    while (/\p{Nd}/u.test(String.fromCodePoint((digit.codePointAt(0) ?? 0) - precedingCount - 1))) precedingCount++;
-    return precedingCount % 10;
-  };
-  return Number([...text].map(parseDigit).join(""));
 }

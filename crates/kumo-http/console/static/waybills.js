@@ -1,9 +1,10 @@
 // Detects an early receipt and an open handoff that may be one shipment. The ledger matches only equal names.
 
-/** @import {Handoff, HistoryItem, Operation, Shipment} from "./api.js" */
-/** @import {CardLine} from "./history.js" */
 import { getAllItems, getJson, readOperation } from "./api.js";
 import { getCurrentNode } from "./attempts.js";
+/** @import {Handoff, HistoryItem, Operation, Shipment} from "./api.js" */
+/** @import {CardLine} from "./history.js" */
+import { formatMessage } from "./i18n.js";
 import { describeItem, describeLines, describeTime, isolateName, paperNumbers } from "./text.js";
 
 const CODE_PATTERN = /^KS(-\w{4}){3}$/;
@@ -102,7 +103,13 @@ export function canReplaceReceipt(receipt, handoff) {
 /** @param {Handoff} row */
 function describeShipment(row) {
   const [waybill, from, to] = [row.waybill ?? row.handoff, row.from, row.to].map((name) => isolateName(name));
-  return `Waybill ${waybill}, with ${row.quantity} × ${describeItem(row)} from ${from} to ${to},`;
+  return formatMessage("waybills:waybillWithFrom", {
+    waybill,
+    quantity: row.quantity,
+    item: describeItem(row),
+    from,
+    to,
+  });
 }
 
 /** @param {Shipment} shipment @returns {Handoff[]} */
@@ -118,7 +125,7 @@ export async function checkEarlyReceipts(handoffs, printedLines = handoffs) {
     (row) => !isEarlierPart(row) && handoffs.some((handoff) => isStrayReceipt(row, handoff)),
   );
   if (!receipt) return undefined;
-  return `${describeShipment(receipt)} is already accepted. If these are the same goods, this counts them twice, so cancel and press its Match button instead, if it has one.`;
+  return formatMessage("waybills:alreadyAcceptedIfThese", { shipment: describeShipment(receipt) });
 }
 
 /** Returns a question if `receipt` resembles an open handoff, and would close none. @param {Handoff} receipt */
@@ -134,7 +141,7 @@ export async function checkOpenHandoffs(receipt) {
     (row) => getBaseName(row) === getBaseName(receipt) && countDifferences(row, receipt) === 0,
   );
   if (handoffs.length === 0 || hasMatch) return undefined;
-  return `${describeShipment(handoffs[0])} is in the list. If these are the same goods, cancel and accept that handoff, or they count twice.`;
+  return formatMessage("waybills:listIfTheseSame", { shipment: describeShipment(handoffs[0]) });
 }
 
 /** Returns no lines if the node lacks the card. @param {string} site @param {string} item @param {AbortSignal} [signal] @returns {Promise<CardLine[]>} */
@@ -202,7 +209,10 @@ export async function checkEarlierReceipts(receipt) {
       hasSameNumber(row, receipt) ||
       (isUnnumbered && (line.change === quantity || foldText(line.lot) === foldText(lot)))
     )
-      return `${describeShipment(row)} was received on ${describeTime(line.time)}. If these are the same goods, cancel, or they count twice.`;
+      return formatMessage("waybills:wasReceivedIfThese", {
+        shipment: describeShipment(row),
+        time: describeTime(line.time),
+      });
   }
   return undefined;
 }
@@ -226,6 +236,10 @@ export async function checkWaybillNumber({ from, waybill }, name) {
   );
   return (
     other &&
-    `${isolateName(other.waybill ?? other.shipment)} is already the number of a waybill to ${isolateName(other.to)}, with ${describeLines(other.lines)}. If this is the same paper, cancel, or its goods leave twice.`
+    formatMessage("waybills:alreadyNumberWaybillWith", {
+      waybill: isolateName(other.waybill ?? other.shipment),
+      to: isolateName(other.to),
+      lines: describeLines(other.lines),
+    })
   );
 }

@@ -1,9 +1,5 @@
 // The dialog that writes an operation.
 
-/** @import {Operation} from "./api.js" */
-/** @import {Attempt, WriteKey, WriteRequest} from "./attempts.js" */
-/** @import {ClockReading} from "./clock.js" */
-/** @import {Field} from "./fields.js" */
 import { ApiError, generateName, generateShipmentCode } from "./api.js";
 import {
   createKey,
@@ -23,6 +19,11 @@ import { getNodeTime, measureElapsedMs, readClocks } from "./clock.js";
 import { findCountQuestion, isUndatedMovement, listOperations, MAX_UNDATED_AGE_MS } from "./counts.js";
 import { createActions, createButton, createDialog, createElement, getElement } from "./dom.js";
 import { createField, EXPIRY_FIELD, InputError, readFields, TIME_FIELD } from "./fields.js";
+/** @import {Operation} from "./api.js" */
+/** @import {Attempt, WriteKey, WriteRequest} from "./attempts.js" */
+/** @import {ClockReading} from "./clock.js" */
+/** @import {Field} from "./fields.js" */
+import { formatList, formatMessage, formatNumber } from "./i18n.js";
 import {
   describeSuggestion,
   hasCatalogue,
@@ -79,7 +80,7 @@ function checkQuantities(body) {
     .flatMap((operation) => operation.lines ?? operation)
     .map(({ quantity, counted, delta }) => quantity ?? counted ?? delta)
     .find((figure) => resemblesBarcode(figure));
-  return quantity && `The quantity ${Math.abs(quantity)} looks like a barcode.`;
+  return quantity && formatMessage("forms:quantityLooksLikeBarcode", { quantity: Math.abs(quantity) });
 }
 
 export let refreshPage = async () => false;
@@ -96,11 +97,21 @@ async function retryAttempt(attempt) {
     if ((await requireSignIn()) && isOfCurrentNode(attempt)) await sendAttempt({ ...attempt, dialogId: "" });
   } catch (error) {
     if (error instanceof SupersededError) {
-      addResult(`Not saved: ${describeAttempt(attempt)}.`);
+      addResult(formatMessage("common:notSaved", { write: describeAttempt(attempt) }));
     } else if (isRefusal(error) && isFinalRefusal(error)) {
-      addResult(`Not saved: ${describeAttempt(attempt)}: ${describeReason(error.code, attempt.body, error.message)}.`);
+      addResult(
+        formatMessage("forms:notSaved", {
+          write: describeAttempt(attempt),
+          cause: describeReason(error.code, attempt.body, error.message),
+        }),
+      );
     } else if (isRefusal(error)) {
-      addResult(`The retry of ${describeAttempt(attempt)} is refused: ${describeMessage(error.message)}.`);
+      addResult(
+        formatMessage("forms:retryRefused", {
+          write: describeAttempt(attempt),
+          cause: describeMessage(error.message, error.code),
+        }),
+      );
     }
   }
   await showAttempts();
@@ -110,8 +121,11 @@ async function retryAttempt(attempt) {
 /** @param {Attempt} attempt */
 function describeAttemptOfOtherNode(attempt) {
   if (attempt.node?.public_key === getCurrentNode()?.public_key)
-    return `Result unknown: ${describeAttempt(attempt)}. Another person entered it. Check History before you enter it again.`;
-  return `Result unknown: ${describeAttempt(attempt)}. It was sent to another device, ${isolateName(attempt.node?.name ?? "which has no name")}. Check History before you enter it again.`;
+    return formatMessage("forms:resultUnknownAnotherPerson", { write: describeAttempt(attempt) });
+  return formatMessage("forms:resultUnknownWasSent", {
+    write: describeAttempt(attempt),
+    name: isolateName(attempt.node?.name ?? "") || formatMessage("forms:whichNoName"),
+  });
 }
 
 /** Lists the writes whose result is unknown, and the results that no dialog has reported. */
@@ -132,10 +146,12 @@ export function showAttempts() {
   return redrawPage(() => {
     const lines = (getCurrentNode() ? listAttempts() : []).map((attempt) =>
       isOfCurrentNode(attempt)
-        ? createLine(`Result unknown: ${describeAttempt(attempt)}. A retry does not save it twice.`, "Retry", () =>
-            retryAttempt(attempt),
+        ? createLine(
+            formatMessage("forms:resultUnknownRetryDoes", { write: describeAttempt(attempt) }),
+            formatMessage("forms:retry"),
+            () => retryAttempt(attempt),
           )
-        : createLine(describeAttemptOfOtherNode(attempt), "Dismiss", () => {
+        : createLine(describeAttemptOfOtherNode(attempt), formatMessage("forms:dismiss"), () => {
             discardAttempt(attempt);
             return showAttempts();
           }),
@@ -145,7 +161,8 @@ export function showAttempts() {
       dismissResults(results);
       return showAttempts();
     };
-    if (results.length > 0) lines.push(createLine(results.join(" "), "Dismiss", dismissDisplayedResults));
+    if (results.length > 0)
+      lines.push(createLine(results.join(" "), formatMessage("forms:dismiss"), dismissDisplayedResults));
     const previousText = container.textContent;
     patchChildren(container, lines);
     // A tap that was aimed at "Retry", or at earlier results, must not dismiss a new one.
@@ -183,8 +200,8 @@ class WriteDialog {
   /** The unknown names that the user has confirmed. @type {Set<string>} */
   #acceptedNames = new Set();
   #alert = createElement("div", { role: "alert" });
-  #saveButton = createElement("button", { className: "primary" }, "Save");
-  #cancelButton = createButton("Cancel", () => this.#dialog.close());
+  #saveButton = createElement("button", { className: "primary" }, formatMessage("common:save"));
+  #cancelButton = createButton(formatMessage("common:cancel"), () => this.#dialog.close());
   /** While this is the form's default button, Enter submits nothing. */
   #disabledDefaultButton = createElement("button", { hidden: true, disabled: true });
   #form = createElement("form");
@@ -243,7 +260,7 @@ class WriteDialog {
     if (event.target instanceof HTMLInputElement && event.type === "cancel") return;
     if (!hasInput || this.#cancelButton.disabled || this.#attempts.length > 0) return;
     event.preventDefault();
-    if (!this.#alert.hasChildNodes()) this.#alert.append("Press Cancel to discard this form.");
+    if (!this.#alert.hasChildNodes()) this.#alert.append(formatMessage("forms:pressCancelDiscardForm"));
   }
 
   /** @param {(Node | string)[]} message */
@@ -263,7 +280,7 @@ class WriteDialog {
     };
     this.#isDismissed = false;
     this.#alert.replaceChildren();
-    this.#setLabels("Save", "Cancel");
+    this.#setLabels(formatMessage("common:save"), formatMessage("common:cancel"));
     this.#disabledDefaultButton.remove();
     setBusy(true);
     suspendButtons(
@@ -332,9 +349,11 @@ class WriteDialog {
     reportUnseenResults();
     // The dialog has been opened again, and its values may have changed.
     if (this.#unsentMessage) removeResults(this.#unsentMessage);
-    const texts = Object.values(values).map((value) => isolateName(String(value)));
-    const subject = this.#write.title + (texts.length > 0 ? ` (${texts.join(", ")})` : "");
-    this.#unsentMessage = `Not saved: ${subject}. Its dialog was closed before the write was sent.`;
+    const texts = Object.values(values).map((value) =>
+      typeof value === "number" ? formatNumber(value) : isolateName(String(value)),
+    );
+    const subject = this.#write.title + (texts.length > 0 ? ` (${formatList(texts)})` : "");
+    this.#unsentMessage = formatMessage("forms:notSavedDialogWas", { subject });
     this.#isChecking = true;
     if (this.#attempts.length === 0) setUnsentWrite(this.#id, this.#unsentMessage);
   }
@@ -342,7 +361,8 @@ class WriteDialog {
   /** @param {Record<string, any>} values */
   async #completeValues(values) {
     const key = JSON.stringify(Object.assign(values, this.#editor?.readValues()));
-    if (await isBarcode(values.quantity ?? values.counted)) throw new InputError("the quantity is an item's barcode");
+    if (await isBarcode(values.quantity ?? values.counted))
+      throw new InputError(formatMessage("forms:quantityItemBarcode"));
     await checkScannedQuantities(values.lines ?? []);
     // An interrupted attempt may have changed the view, and a retry must have its body.
     const otherAttempts = [...this.#inheritedAttempts, ...listAttempts(), ...listLateAttempts()];
@@ -396,7 +416,7 @@ class WriteDialog {
         this.#isAdditional = true;
         this.#form.requestSubmit();
       };
-      return createActions(createButton("These are further goods: record them", saveAsAdditional));
+      return createActions(createButton(formatMessage("forms:theseFurtherGoodsRecord"), saveAsAdditional));
     }
     if (!(attempt && isRefusal(error) && OVERRIDABLE_REASONS.includes(error.code))) return "";
     const operations = listOperations(attempt.body);
@@ -409,7 +429,7 @@ class WriteDialog {
         this.#overridesEscrow = true;
         this.#form.requestSubmit();
       };
-      return createActions(createButton("Take it anyway; another device may count on these goods", exceedShare));
+      return createActions(createButton(formatMessage("forms:takeAnywayAnotherDevice"), exceedShare));
     }
     const isCount = operations[0].type === "stock.count" && (attempt.node?.rules_version ?? 0) >= 5;
     if (!isCount && !operations.some(({ type, completed }) => completed || type === "entry.amend")) return "";
@@ -418,7 +438,10 @@ class WriteDialog {
       this.#form.requestSubmit();
     };
     return createActions(
-      createButton(`${isCount ? "The count is right" : "The goods have already left"}: record it`, saveAnyway),
+      createButton(
+        isCount ? formatMessage("forms:countRightRecord") : formatMessage("forms:goodsAlreadyLeftRecord"),
+        saveAnyway,
+      ),
     );
   }
 
@@ -452,10 +475,8 @@ class WriteDialog {
   /** Only the user knows whether `attempt` was a retry or a second, equal write. @param {Attempt} attempt */
   async #offerSecondWrite(attempt) {
     this.#startSecondWrite(attempt);
-    this.#setLabels("Save a second one", "Close", this.#cancelButton);
-    this.showDialog(
-      `This equals an interrupted write, so the two are saved as one: ${describeAttempt(attempt)}. If you entered it again as a retry, press Close.`,
-    );
+    this.#setLabels(formatMessage("forms:saveSecondOne"), formatMessage("common:close"), this.#cancelButton);
+    this.showDialog(formatMessage("forms:equalsInterruptedWriteSo", { write: describeAttempt(attempt) }));
     await refreshPage();
   }
 
@@ -472,7 +493,7 @@ class WriteDialog {
   #checkRoute(values) {
     const { from, to } = this.#write.buildRequest(values, "").body;
     if (from === undefined || from.normalize() !== to?.normalize()) return true;
-    this.showDialog(`Not saved: “${isolateName(from)}” is both the source and the destination.`);
+    this.showDialog(formatMessage("forms:notSavedBothSource", { from: isolateName(from) }));
     return false;
   }
 
@@ -493,7 +514,9 @@ class WriteDialog {
     };
     this.showDialog(
       createElement("p", {}, warning),
-      createActions(createButton(this.#write.confirmationLabel ?? "Continue anyway", acceptWarning)),
+      createActions(
+        createButton(this.#write.confirmationLabel ?? formatMessage("forms:continueAnyway"), acceptWarning),
+      ),
     );
     return false;
   }
@@ -533,13 +556,13 @@ class WriteDialog {
           this.#form.requestSubmit();
         });
       const choices = suggestNames(nameKind, value).map((choice) =>
-        createChoice(`Use ${describeSuggestion(nameKind, choice)}`, choice),
+        createChoice(formatMessage("forms:useName", { name: describeSuggestion(nameKind, choice) }), choice),
       );
       const isRefused = await hasCatalogue(nameKind);
-      const advice = isRefused ? "Only an admin can add one to the catalogue." : "Is the name correct?";
+      const advice = isRefused ? formatMessage("forms:onlyAdminCanAdd") : formatMessage("forms:nameCorrect");
       this.showDialog(
-        createElement("p", {}, `This device knows no ${nameKind} named “${isolateName(value)}”. ${advice}`),
-        createActions(...choices, isRefused ? "" : createChoice(`Yes, it is a new ${nameKind}`, value)),
+        createElement("p", {}, formatMessage(`forms:unknown.${nameKind}`, { name: isolateName(value), advice })),
+        createActions(...choices, isRefused ? "" : createChoice(formatMessage(`forms:new.${nameKind}`), value)),
       );
       return false;
     }
@@ -548,32 +571,39 @@ class WriteDialog {
 
   /** Returns the message for `failure`. @param {unknown} failure @param {Attempt} [attempt] Absent if no write was sent. */
   #recordFailure(failure, attempt) {
-    if (failure instanceof InputError) return `Not sent: ${failure.message}.`;
+    if (failure instanceof InputError) return formatMessage("forms:notSent", { cause: failure.message });
     const doubt = failure instanceof UnknownResultError ? failure : undefined;
     const error = doubt?.cause ?? failure;
     if (error instanceof SupersededError) {
       refreshPage();
       const saved = error.savedAttempt;
       if (saved?.dialogId === this.#id) {
-        return `An earlier attempt was saved instead: ${describeAttempt(saved)}. Cancel, and check the figures.`;
+        return formatMessage("forms:earlierAttemptWasSaved", { write: describeAttempt(saved) });
       }
       this.#startSecondWrite(saved);
-      const result = doubt?.message ?? "This one is not saved. If you need both, press Save again.";
-      return `Another write was saved${saved ? `: ${describeAttempt(saved)}` : ""}. ${result}`;
+      const result = doubt?.message ?? formatMessage("forms:oneNotSavedIf");
+      return saved
+        ? formatMessage("forms:anotherWriteWasSaved", { write: describeAttempt(saved), result })
+        : formatMessage("forms:anotherWriteWasSavedResult", { result });
     }
     if (doubt && error instanceof ApiError) {
       this.#attempts.unshift(doubt.firstAttempt);
-      return `The retry is refused: ${describeReason(error.code, attempt?.body, error.message)}. ${doubt.message}`;
+      return formatMessage("forms:retryRefusedCause", {
+        cause: describeReason(error.code, attempt?.body, error.message),
+        message: doubt.message,
+      });
     }
     if (isRefusal(error) && (this.#attempts.length === 0 || (attempt && isFinalRefusal(error)))) {
-      return `Not saved: ${describeReason(error.code, attempt?.body, error.message)}.`;
+      return formatMessage("forms:notSavedCause", { cause: describeReason(error.code, attempt?.body, error.message) });
     }
     if (attempt) this.#attempts.push(attempt);
     else if (this.#attempts.length > 0) this.#unsentAt ??= readClocks();
     const cause =
-      error instanceof ApiError ? `The node reports: ${describeMessage(error.message)}` : "The node did not answer";
-    if (this.#attempts.length === 0) return `${cause}. The write is not saved.`;
-    return `${cause}. The write may or may not be saved. Press Save again; it will not be saved twice.`;
+      error instanceof ApiError
+        ? formatMessage("forms:nodeReports", { cause: describeMessage(error.message, error.code) })
+        : formatMessage("forms:nodeDidNotAnswer");
+    if (this.#attempts.length === 0) return formatMessage("forms:writeNotSaved", { cause });
+    return formatMessage("forms:writeMayOrMay", { cause });
   }
 }
 
@@ -600,8 +630,7 @@ export function createWriteButton(label, write, className = "") {
   const startWrite = (/** @type {Event} */ { currentTarget: button }) => {
     const dialog = new WriteDialog(write);
     if (write.fields.length > 0) dialog.showDialog();
-    else if (button && isDisplaced(button))
-      dialog.showDialog("The list has just changed. Check that this is the intended row.");
+    else if (button && isDisplaced(button)) dialog.showDialog(formatMessage("forms:listJustChangedCheck"));
     else dialog.submitForm();
   };
   return createButton(label, startWrite, className);

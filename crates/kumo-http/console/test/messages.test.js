@@ -109,3 +109,15 @@ test("the binary embeds each area, and the console offers each language", () => 
     assert.ok(script.includes(`  ${language}: { name:`), `i18n.js lacks the language ${language}`);
   }
 });
+
+test("each pattern of a node's message occurs in the sources", () => {
+  const directories = ["confirm", "documents", "http", "ledger", "replica"].map((name) => `kumo-${name}/src`);
+  const sources = directories.map((directory) => readSources(join(CRATES_DIRECTORY, directory), /\.rs$/));
+  const removeQuotes = (/** @type {string} */ text) => text.replace(/\\?["`“”]/g, "");
+  // Rust continues a string after a backslash and a line break.
+  const text = removeQuotes([...sources, SOURCE].join("\n").replace(/\\\n\s*/g, ""));
+  for (const [name, pattern] of Object.entries(readAreas("en").node)) {
+    for (const fragment of removeQuotes(pattern).split(/\{\w+\}|, /))
+      assert.ok(text.includes(fragment.trim()), `node:${name} has “${fragment}”, which no source has`);
+  }
+});
