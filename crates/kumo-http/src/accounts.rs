@@ -13,8 +13,11 @@ use ring::pbkdf2;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::supervision::allowance::Allowances;
+
 const FILE_NAME: &str = "accounts.json";
-const FILE_VERSION: u32 = 1;
+/// Version 1 lacks supervisors and allowances.
+const FILE_VERSION: u32 = 2;
 const PIN_ITERATION_COUNT: NonZeroU32 = NonZeroU32::new(100_000).unwrap();
 /// After this many wrong PINs in succession, each further attempt doubles the wait.
 const FREE_ATTEMPT_COUNT: u32 = 5;
@@ -35,6 +38,15 @@ pub enum Scope {
     Shared,
     /// Those, and writing operations that name the clerk as their `operator`.
     Clerk,
+    /// Like a clerk, without a limit on write-offs. It may override a protection, and approve both for a clerk.
+    Supervisor,
+}
+
+impl Scope {
+    /// Whether it is that of a person who signs in.
+    pub fn has_pin(self) -> bool {
+        matches!(self, Self::Clerk | Self::Supervisor)
+    }
 }
 
 /// Whose token a request has.
@@ -82,6 +94,24 @@ impl PinHash {
 pub enum Credential {
     Token { scope: Scope, hash: String },
     Pin(PinHash),
+    Supervisor(PinHash),
+}
+
+impl Credential {
+    fn get_scope(&self) -> Scope {
+        match self {
+            Self::Token { scope, .. } => *scope,
+            Self::Pin(_) => Scope::Clerk,
+            Self::Supervisor(_) => Scope::Supervisor,
+        }
+    }
+
+    fn get_pin_hash(&self) -> Option<&PinHash> {
+        match self {
+            Self::Token { .. } => None,
+            Self::Pin(hash) | Self::Supervisor(hash) => Some(hash),
+        }
+    }
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -92,6 +122,8 @@ struct AccountsFile {
     link_generation: u64,
     #[serde(default)]
     attempt_counts: BTreeMap<String, u32>,
+    #[serde(default)]
+    allowances: Allowances,
 }
 
 struct Session {
@@ -109,6 +141,7 @@ pub struct Accounts {
     sessions: Vec<Session>,
     /// The number of each clerk's attempts since the last success, and the time of the last one.
     attempts: HashMap<String, (u32, Duration)>,
+    allowances: Allowances,
 }
 
 /// Returns a new token and its hash.
@@ -133,8 +166,8 @@ impl Accounts {
                 bytes => serde_json::from_slice(&bytes?)?,
             };
             ensure!(
-                file.version == FILE_VERSION,
-                "it has version {}; expected {FILE_VERSION}",
+                (1..=FILE_VERSION).contains(&file.version),
+                "it has version {}; expected 1 to {FILE_VERSION}",
                 file.version
             );
             Ok(file)
@@ -153,6 +186,7 @@ impl Accounts {
             credentials: file.accounts,
             link_generation: file.link_generation,
             sessions: Vec::new(),
+            allowances: file.allowances,
             attempts: (file.attempt_counts.into_iter())
                 .map(|(name, count)| (name, (count, now)))
                 .collect(),
@@ -162,12 +196,35 @@ impl Accounts {
     pub fn list_accounts(&self) -> Vec<Account> {
         let describe_account = |(name, credential): (&String, &Credential)| Account {
             name: name.clone(),
-            scope: match credential {
-                Credential::Token { scope, .. } => *scope,
-                Credential::Pin(_) => Scope::Clerk,
-            },
+            scope: credential.get_scope(),
         };
         self.credentials.iter().map(describe_account).collect()
+    }
+
+    pub fn find_scope(&self, name: &str) -> Option<Scope> {
+        self.credentials.get(name).map(Credential::get_scope)
+    }
+
+    pub fn get_write_off_limit(&self) -> u64 {
+        self.allowances.limit
+    }
+
+    pub fn set_write_off_limit(&mut self, limit: u64) -> Result<()> {
+        let mut file = self.build_file();
+        file.allowances.limit = limit;
+        self.write_file(&file)?;
+        self.allowances.limit = limit;
+        Ok(())
+    }
+
+    /// Stores the allowances if `update` succeeds.
+    pub fn update_allowances<E>(
+        &mut self,
+        update: impl FnOnce(&mut Allowances) -> Result<(), E>,
+    ) -> Result<(), E> {
+        update(&mut self.allowances)?;
+        self.store_counts();
+        Ok(())
     }
 
     pub fn find_account(&self, token: &str, now: Duration) -> Option<Account> {
@@ -179,7 +236,7 @@ impl Accounts {
         {
             return Some(Account {
                 name: session.clerk.clone(),
-                scope: Scope::Clerk,
+                scope: self.find_scope(&session.clerk)?,
             });
         }
         self.credentials
@@ -219,6 +276,7 @@ impl Accounts {
             version: FILE_VERSION,
             accounts: self.credentials.clone(),
             link_generation: self.link_generation,
+            allowances: self.allowances.clone(),
             attempt_counts: (self.attempts.iter())
                 .map(|(name, (count, _))| (name.clone(), *count))
                 .collect(),
@@ -238,9 +296,11 @@ impl Accounts {
     }
 
     /// A full disk must not keep clerks from signing in.
-    fn store_attempts(&self) {
+    fn store_counts(&self) {
         if let Err(error) = self.write_file(&self.build_file()) {
-            tracing::warn!("cannot store the number of wrong PINs: {error:#}");
+            tracing::warn!(
+                "cannot store the numbers of wrong PINs and written-off units: {error:#}"
+            );
         }
     }
 
@@ -250,7 +310,11 @@ impl Accounts {
         clerk: &str,
         now: Duration,
     ) -> Result<Option<PinHash>, Duration> {
-        let Some(Credential::Pin(hash)) = self.credentials.get(clerk) else {
+        let Some(hash) = self
+            .credentials
+            .get(clerk)
+            .and_then(Credential::get_pin_hash)
+        else {
             return Ok(None);
         };
         let (count, last_time) = self.attempts.entry(clerk.to_owned()).or_default();
@@ -261,8 +325,21 @@ impl Accounts {
             }
         }
         (*count, *last_time) = (*count + 1, now);
-        self.store_attempts();
+        self.store_counts();
         Ok(Some(hash.clone()))
+    }
+
+    /// Ends the count of wrong PINs. Returns false if the clerk's PIN is no longer that of `checked_hash`.
+    pub fn finish_attempt(&mut self, clerk: &str, checked_hash: &PinHash) -> bool {
+        let is_current = self
+            .credentials
+            .get(clerk)
+            .and_then(Credential::get_pin_hash)
+            == Some(checked_hash);
+        if is_current && self.attempts.remove(clerk).is_some() {
+            self.store_counts();
+        }
+        is_current
     }
 
     /// Returns the token of a new session, unless the clerk's PIN is no longer that of `checked_hash`.
@@ -272,11 +349,7 @@ impl Accounts {
         checked_hash: PinHash,
         now: Duration,
     ) -> Option<String> {
-        self.credentials
-            .get(clerk)
-            .filter(|credential| **credential == Credential::Pin(checked_hash))?;
-        self.attempts.remove(clerk);
-        self.store_attempts();
+        self.finish_attempt(clerk, &checked_hash).then_some(())?;
         self.sessions
             .drain(..(self.sessions.len() + 1).saturating_sub(MAX_SESSION_COUNT));
         let (token, token_hash) = generate_token();

@@ -18,6 +18,7 @@ use kumo_view::{Rows, ViewKind, ViewReader};
 use serde::Deserialize;
 use utoipa::{IntoParams, ToSchema};
 
+use super::accounts::Account;
 use super::audit::read_page;
 use super::error::{ApiError, ApiResult};
 use super::error_codes::is_unsaved_key;
@@ -32,6 +33,7 @@ use super::read::{Cost, List, WithLengths, respond_from_view};
 use super::request::{PageQuery, Parameters, PathParameter, ReadQuery, parse_json};
 use super::search::{Searchable, search_list};
 use super::state::ApiState;
+use super::supervision::Supervision;
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -55,6 +57,8 @@ pub struct ActionQuery {
     /// Also waits for confirmation. After `timeout_ms` the receipts are still a 200, and `tentative`.
     #[param(inline)]
     wait: Option<Wait>,
+    /// The supervisor who approves a clerk's write-off or override, with the header `Supervisor-Pin`.
+    supervisor: Option<String>,
 }
 
 /// What history records with the action, and its precondition.
@@ -185,38 +189,61 @@ pub async fn list_group_conflicts(
 #[utoipa::path(post, path = "/v1/conflict-groups/{id}/correct",
     params(("id" = String, Path, description = "Any conflict of the group"), ActionQuery,
         ("timeout_ms" = Option<u64>, Query, description = "How long to wait for confirmation. The default is 30,000."),
+        ("Supervisor-Pin" = Option<String>, Header, nullable = false, description = "The PIN of `supervisor`."),
         ("Idempotency-Key" = Option<String>, Header, nullable = false, description = "A retry with the same key returns the first receipts and saves nothing.")),
     request_body = Option<GroupAnnotations>,
     responses((status = 200, description = "The receipts; none if the conflict is not open", body = inline(WithLengths<Receipts>))))]
 pub async fn correct_group(
     State(state): State<ApiState>,
+    axum::Extension(account): axum::Extension<Account>,
     PathParameter(id): PathParameter,
     headers: HeaderMap,
     parameters: Parameters<ActionQuery>,
     body: Body,
 ) -> ApiResult {
-    close_group(&state, &id, GroupAction::Correct, headers, parameters, body).await
+    close_group(
+        &state,
+        account,
+        &id,
+        GroupAction::Correct,
+        headers,
+        parameters,
+        body,
+    )
+    .await
 }
 
 /// Closes the conflicts of a group, and changes no stock.
 #[utoipa::path(post, path = "/v1/conflict-groups/{id}/resolve",
     params(("id" = String, Path, description = "Any conflict of the group"), ActionQuery,
         ("timeout_ms" = Option<u64>, Query, description = "How long to wait for confirmation. The default is 30,000."),
+        ("Supervisor-Pin" = Option<String>, Header, nullable = false, description = "The PIN of `supervisor`."),
         ("Idempotency-Key" = Option<String>, Header, nullable = false, description = "A retry with the same key returns the first receipts and saves nothing.")),
     request_body = Option<GroupAnnotations>,
     responses((status = 200, description = "The receipts; none if the conflict is not open", body = inline(WithLengths<Receipts>))))]
 pub async fn resolve_group(
     State(state): State<ApiState>,
+    axum::Extension(account): axum::Extension<Account>,
     PathParameter(id): PathParameter,
     headers: HeaderMap,
     parameters: Parameters<ActionQuery>,
     body: Body,
 ) -> ApiResult {
-    close_group(&state, &id, GroupAction::Resolve, headers, parameters, body).await
+    close_group(
+        &state,
+        account,
+        &id,
+        GroupAction::Resolve,
+        headers,
+        parameters,
+        body,
+    )
+    .await
 }
 
 async fn close_group(
     state: &ApiState,
+    account: Account,
     id: &str,
     action: GroupAction,
     headers: HeaderMap,
@@ -242,6 +269,12 @@ async fn close_group(
             &[&codec::encode(&request)],
         ),
     });
+    let mut supervision = Supervision::new(
+        state,
+        account,
+        parameters.route.supervisor.as_deref(),
+        &headers,
+    )?;
     let has_saved_part = has_saved_part(&state.node, idempotency).await;
     let (mut writes, mut refused_attempt) = (Vec::new(), None);
     let saved = loop {
@@ -272,8 +305,24 @@ async fn close_group(
             precheck: true,
             idempotency,
         };
+        let mut checked_operations = operations.clone();
+        let refusal = (supervision
+            .check_entries(&mut checked_operations, options.precheck)
+            .await)
+            .err();
+        if refusal.is_some() {
+            checked_operations.clear();
+        }
         // A write without operations only looks up the idempotency key.
-        let result = write_in_parts(&state.node, &operations, options, &mut writes).await;
+        let result = write_in_parts(&state.node, &checked_operations, options, &mut writes).await;
+        if writes.is_empty() {
+            supervision.record_result(&result).await;
+        }
+        if let (Err(lookup), Some(refusal)) = (&result, refusal)
+            && is_unsaved_key(lookup)
+        {
+            return Err(refusal.with_doubt_of(lookup));
+        }
         match result {
             Err(error) if !writes.is_empty() => return Err(ApiError::from(error).mark_saved()),
             Err(error) if is_unsaved_key(&error) && has_saved_part => {

@@ -54,6 +54,7 @@ mod state;
 pub mod status;
 mod stocktakes;
 mod storage;
+mod supervision;
 pub mod uplink;
 mod waivers;
 mod waybills;
@@ -111,6 +112,7 @@ fn list_routes() -> OpenApiRouter<ApiState> {
         .routes(routes!(sessions::list_accounts, sessions::add_account))
         .routes(routes!(sessions::remove_account))
         .routes(routes!(sessions::open_session, sessions::close_sessions))
+        .routes(routes!(supervision::set_write_off_limit))
         .routes(routes!(periods::get_periods, periods::set_period_length))
         .routes(routes!(operations::get_receipt))
         .routes(routes!(ledger::list_stock))

@@ -17,6 +17,7 @@ use kumo_view::{Outcome, Reason, ViewKind, ViewReader};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
+use super::accounts::Account;
 use super::error::{ApiError, ApiResult};
 use super::lengths::Lengths;
 use super::limits::{
@@ -27,6 +28,7 @@ use super::names::resolve_operation_names;
 use super::read::{Cost, WithLengths, respond_from_view};
 use super::request::{Parameters, PathParameter, ReadQuery, serialize_as_text};
 use super::state::ApiState;
+use super::supervision::Supervision;
 
 /// The media type of a body with one operation per line.
 pub const NDJSON_MEDIA_TYPE: &str = "application/x-ndjson";
@@ -60,6 +62,8 @@ pub struct WriteQuery {
     /// Also waits for confirmation, or with `decided` only for a `decision`. After `timeout_ms` the receipt is still a 200, and `tentative`.
     #[param(inline)]
     wait: Option<Wait>,
+    /// The supervisor who approves a clerk's write-off or override, with the header `Supervisor-Pin`.
+    supervisor: Option<String>,
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -333,11 +337,13 @@ fn has_ndjson_body(headers: &HeaderMap) -> bool {
 #[utoipa::path(post, path = "/v1/operations",
     params(WriteQuery,
         ("timeout_ms" = Option<u64>, Query, description = "How long to wait for confirmation. The default is 30,000."),
+        ("Supervisor-Pin" = Option<String>, Header, nullable = false, description = "The PIN of `supervisor`."),
         ("Idempotency-Key" = Option<String>, Header, nullable = false, description = "A retry with the same key returns the first receipt and saves nothing. After a wipe or a restore, it has the reason `duplicate`, and the write counts once.")),
     request_body(content((ref("#/components/schemas/Operation") = "application/json"), (String = "application/x-ndjson"))),
     responses((status = 200, description = "One receipt, or one per line", body = inline(WithLengths<WriteResponse>))))]
 pub async fn post_operations(
     State(state): State<ApiState>,
+    axum::Extension(account): axum::Extension<Account>,
     role_refusal: Option<axum::Extension<crate::scopes::RoleRefusal>>,
     headers: HeaderMap,
     parameters: ApiResult<Parameters<WriteQuery>>,
@@ -347,10 +353,17 @@ pub async fn post_operations(
     let body = read_write_body(&state, body, is_ndjson).await?;
     let Parameters { read, route, .. } = parameters?;
     let key = hash_idempotency_key(&headers)?;
+    let mut supervision = Supervision::new(&state, account, route.supervisor.as_deref(), &headers)?;
     let parse_cost = Cost::for_write(body.len() > MAX_LIGHT_BODY_BYTES);
     // The original counts against the memory budget for as long as the operations are queued.
     let (shared_body, node) = (body.clone(), state.node.clone());
-    let (ParsedBody { operations, lines }, idempotency) = parse_cost
+    let (
+        ParsedBody {
+            mut operations,
+            lines,
+        },
+        idempotency,
+    ) = parse_cost
         .run(move || {
             let max_line_count = if route.bulk {
                 MAX_BULK_LINE_COUNT
@@ -374,22 +387,26 @@ pub async fn post_operations(
         precheck: route.precheck.unwrap_or(true),
         idempotency,
     };
-    // A write without operations only looks up the idempotency key.
-    let operations = if role_refusal.is_some() {
-        Vec::new()
-    } else {
-        operations
+    let refusal = match role_refusal {
+        Some(refusal) => Some(ApiError::from(refusal.0)),
+        None => (supervision
+            .check_entries(&mut operations, options.precheck)
+            .await)
+            .err(),
     };
-    let saved = match (
-        state.node.write_operations(operations, options).await,
-        role_refusal,
-    ) {
+    if refusal.is_some() {
+        // A write without operations only looks up the idempotency key.
+        operations.clear();
+    }
+    let result = state.node.write_operations(operations, options).await;
+    supervision.record_result(&result).await;
+    let saved = match (result, refusal) {
         (Ok(saved), _) => saved,
         (Err(error), Some(refusal)) if crate::error_codes::is_unsaved_key(&error) => {
-            return Err(ApiError::from(refusal.0).with_doubt_of(&error));
+            return Err(refusal.with_doubt_of(&error));
         }
         (Err(NodeError::Request(RequestError::EarlierAttemptPossible(_))), Some(refusal)) => {
-            return Err(ApiError::from(refusal.0).mark_possibly_saved());
+            return Err(refusal.mark_possibly_saved());
         }
         (Err(error), _) => {
             let detail = explain_rejection(&state.node, &error, body.clone(), is_ndjson).await;

@@ -62,9 +62,12 @@ pub async fn check_scope(
         || path.starts_with("/v1/views");
     match (account.scope, path) {
         _ if is_read => {}
-        (Scope::Owner, _) | (Scope::Shared | Scope::Clerk, "/v1/session") => {}
-        (Scope::Clerk, "/v1/idempotency-keys" | "/v1/shipment-codes" | "/v1/sync") => {}
-        (Scope::Clerk, _)
+        (Scope::Owner, _) | (Scope::Shared | Scope::Clerk | Scope::Supervisor, "/v1/session") => {}
+        (
+            Scope::Clerk | Scope::Supervisor,
+            "/v1/idempotency-keys" | "/v1/shipment-codes" | "/v1/sync",
+        ) => {}
+        (Scope::Clerk | Scope::Supervisor, _)
             if path == "/v1/operations" || path.starts_with("/v1/conflict-groups/") =>
         {
             let (parts, body) = request.into_parts();
@@ -89,7 +92,7 @@ pub async fn check_scope(
                 "the token is read-only until a clerk signs in",
             ));
         }
-        (Scope::Clerk, _) => {
+        (Scope::Clerk | Scope::Supervisor, _) => {
             return Err(create_scope_error(format!(
                 "route {path} needs the token in the file api-token"
             )));

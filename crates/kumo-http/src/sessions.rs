@@ -5,7 +5,7 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use axum::response::IntoResponse;
 use axum::{Extension, Json};
-use kumo_documents::normalize_name;
+use kumo_documents::{APPROVAL_SEPARATOR, normalize_name};
 use kumo_ledger::MAX_NAME_BYTES;
 use kumo_platform::read_boot_clock;
 use serde::{Deserialize, Serialize};
@@ -18,7 +18,7 @@ use crate::read::{Cost, WithLengths};
 use crate::request::{Parameters, PathParameter, parse_json};
 use crate::state::ApiState;
 
-const MAX_BODY_BYTES: usize = 4096;
+pub const MAX_BODY_BYTES: usize = 4096;
 const PIN_LENGTHS: std::ops::RangeInclusive<usize> = 4..=32;
 
 /// The accounts of a node.
@@ -30,6 +30,8 @@ pub struct AccountList {
     next: Option<String>,
     /// The account of the request's token.
     current: Account,
+    /// The units that each clerk may write off within 24 hours without a supervisor.
+    write_off_limit: u64,
     /// For the owner, a token with its rights that is valid until the next `shared` token is added.
     #[serde(skip_serializing_if = "Option::is_none")]
     link_token: Option<String>,
@@ -40,7 +42,7 @@ pub struct AccountList {
 pub struct AccountRequest {
     name: String,
     scope: Scope,
-    /// 4 to 32 digits. Exactly the scope `clerk` has one.
+    /// 4 to 32 digits. Exactly the scopes `clerk` and `supervisor` have one.
     pin: Option<String>,
 }
 
@@ -68,7 +70,8 @@ pub async fn list_accounts(
     _: Parameters,
 ) -> ApiResult {
     let mut items = state.accounts.lock().list_accounts();
-    items.retain(|account| current.scope == Scope::Owner || account.scope == Scope::Clerk);
+    items.retain(|account| current.scope == Scope::Owner || account.scope.has_pin());
+    let write_off_limit = state.accounts.lock().get_write_off_limit();
     let reader = state.node.read_stored_view(kumo_view::ViewKind::Latest);
     reader
         .as_ref()
@@ -79,10 +82,11 @@ pub async fn list_accounts(
             next: None,
             link_token: (current.scope == Scope::Owner).then(|| state.derive_link_token()),
             current,
+            write_off_limit,
         })
 }
 
-/// Adds a named token or a clerk to this node, or replaces its token or PIN.
+/// Adds a named token, a clerk or a supervisor to this node, or replaces its token, PIN or scope.
 #[utoipa::path(post, path = "/v1/accounts", request_body = AccountRequest, responses((status = 200, description = "The account", body = AccountToken)))]
 pub async fn add_account(State(state): State<ApiState>, body: Body) -> ApiResult {
     let AccountRequest { name, scope, pin } =
@@ -95,9 +99,9 @@ pub async fn add_account(State(state): State<ApiState>, body: Body) -> ApiResult
         )));
     }
     let accounts = state.accounts.lock().list_accounts();
-    if (accounts.iter()).any(|account| {
-        account.name == name && (account.scope == Scope::Clerk) != (scope == Scope::Clerk)
-    }) {
+    if (accounts.iter())
+        .any(|account| account.name == name && account.scope.has_pin() != scope.has_pin())
+    {
         let message = format!(
             "{name:?} is the name of another kind of account; remove that first, or choose another name"
         );
@@ -108,6 +112,11 @@ pub async fn add_account(State(state): State<ApiState>, body: Body) -> ApiResult
         ));
     }
     crate::names::check_removable_name(&name)?;
+    if scope.has_pin() && name.contains(APPROVAL_SEPARATOR.trim_end()) {
+        return Err(ApiError::bad_request(format!(
+            "field `name` contains {APPROVAL_SEPARATOR:?}, which marks an approval in history"
+        )));
+    }
     let is_valid = |pin: &str| {
         PIN_LENGTHS.contains(&pin.len()) && pin.bytes().all(|byte| byte.is_ascii_digit())
     };
@@ -121,7 +130,8 @@ pub async fn add_account(State(state): State<ApiState>, body: Body) -> ApiResult
                 (Scope::Clerk, Some(pin)) if is_valid(&pin) => {
                     (Credential::Pin(PinHash::new(&pin)), None)
                 }
-                (Scope::Clerk, _) => {
+                (Scope::Supervisor, Some(pin)) if is_valid(&pin) => (Credential::Supervisor(PinHash::new(&pin)), None),
+                (Scope::Clerk | Scope::Supervisor, _) => {
                     return Err(ApiError::bad_request(format!(
                         "a clerk's `pin` must have {} to {} digits",
                         PIN_LENGTHS.start(),
@@ -130,7 +140,7 @@ pub async fn add_account(State(state): State<ApiState>, body: Body) -> ApiResult
                 }
                 _ => {
                     return Err(ApiError::bad_request(
-                        "field `scope` must be `clerk` with a `pin`, or else `read` or `shared`",
+                        "field `scope` must be `clerk` or `supervisor` with a `pin`, or else `read` or `shared`",
                     ));
                 }
             };
@@ -170,13 +180,29 @@ fn store_credential(
         .map_err(|error| ApiError::internal(format!("{error:#}")))
 }
 
-/// Signs a clerk in. The token is valid for 12 hours, or until the node restarts.
+/// Signs a clerk or a supervisor in. The token is valid for 12 hours, or until the node restarts.
 #[utoipa::path(post, path = "/v1/session", request_body = SessionRequest, responses((status = 200, description = "The session", body = AccountToken)))]
 pub async fn open_session(State(state): State<ApiState>, body: Body) -> ApiResult {
     let SessionRequest { name, pin } =
         parse_json(&state.bodies.read_body(body, MAX_BODY_BYTES).await?)?;
     let name = normalize_name(&name);
-    let (accounts_state, clerk) = (state.clone(), name.clone());
+    let hash = verify_pin(&state, &name, pin).await?;
+    let token = (state.accounts.lock()).open_session(&name, hash, read_boot_clock());
+    let token = Some(token.ok_or_else(|| create_pin_error(&name))?);
+    Ok(Json(AccountToken { name, token }).into_response())
+}
+
+fn create_pin_error(name: &str) -> ApiError {
+    ApiError::new(
+        StatusCode::FORBIDDEN,
+        "wrong_pin",
+        format!("this node has no clerk or supervisor {name:?} with that PIN"),
+    )
+}
+
+/// Returns the hash of the account `name` if it has `pin`. A wrong one counts towards its lockout.
+pub async fn verify_pin(state: &ApiState, name: &str, pin: String) -> ApiResult<PinHash> {
+    let (accounts_state, clerk) = (state.clone(), name.to_owned());
     let hash = Cost::Write
         .run(move || {
             Ok(accounts_state
@@ -193,22 +219,12 @@ pub async fn open_session(State(state): State<ApiState>, body: Body) -> ApiResul
             ApiError::new(StatusCode::TOO_MANY_REQUESTS, "locked_out", message)
                 .with_retry_delay(lockout.as_secs() + 1)
         })?;
-    let hash = Cost::Heavy
-        .run(move || Ok(hash.filter(|hash| hash.matches(&pin))))
-        .await?;
-    match hash.and_then(|hash| {
-        state
-            .accounts
-            .lock()
-            .open_session(&name, hash, read_boot_clock())
-    }) {
-        None => Err(ApiError::new(
-            StatusCode::FORBIDDEN,
-            "wrong_pin",
-            format!("this node has no clerk {name:?} with that PIN"),
-        )),
-        token => Ok(Json(AccountToken { name, token }).into_response()),
-    }
+    let (state, clerk) = (state.clone(), name.to_owned());
+    let is_valid = move |hash: &PinHash| {
+        hash.matches(&pin) && state.accounts.lock().finish_attempt(&clerk, hash)
+    };
+    let hash = Cost::Heavy.run(move || Ok(hash.filter(is_valid))).await?;
+    hash.ok_or_else(|| create_pin_error(name))
 }
 
 /// Ends the sessions of the request's clerk on this node.

@@ -2,6 +2,7 @@
 
 mod admin_role;
 mod clerk_rights;
+mod supervisors;
 
 use reqwest::Method;
 use serde_json::{Value, json};

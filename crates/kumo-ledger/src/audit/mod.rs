@@ -39,6 +39,7 @@ pub use self::card::CardSearch;
 pub(crate) use self::card_page::format_time;
 pub use self::card_page::{CardLine, LineOrigin};
 pub use self::competitors::list_competitors;
+pub use self::dated_counts::update_observed_quantities;
 pub use self::deliveries::DeliverySearch;
 pub use self::delivery_totals::{
     Delivery, DeliveryEntry, DeliveryEntryKind, DeliveryLine, DeliveryState,

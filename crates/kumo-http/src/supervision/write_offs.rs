@@ -1,0 +1,303 @@
+//! Measures what entries write off, and whether they override a protection.
+//!
+//! A write-off takes goods out of stock and transit without issuing them. No gain offsets one.
+
+use std::collections::BTreeSet;
+
+use kumo_ledger::audit::{PrunedTargets, TargetSearch, update_observed_quantities};
+use kumo_ledger::operation::{
+    Action, Amendment, Count, Decision, DecisionKind, Line, Movement, MovementKind, Operation,
+    Target, decode_operations,
+};
+use kumo_ledger::rows::{DecisionRow, decode_record};
+use kumo_ledger::{query, tag};
+use kumo_log::EntryId;
+use kumo_node::Node;
+use kumo_view::{Conflict, Rows, ViewError, ViewKind, ViewReader};
+
+use crate::error::ApiResult;
+use crate::work::Cost;
+
+/// The write-off of an operation whose effect depends on entries that the view lacks.
+pub const UNKNOWN_QUANTITY: u64 = u64::MAX;
+
+/// What the entries of one request do that a supervisor may have to approve.
+#[derive(Default)]
+pub struct Assessment {
+    /// The most units that they write off, of all items together.
+    pub quantity: u64,
+    pub overrides_protection: bool,
+    /// The entries that contribute to the other fields.
+    pub entry_indexes: BTreeSet<usize>,
+}
+
+/// `has_precheck` says that the write is refused if the view rejects it.
+pub async fn assess_entries(
+    node: &Node,
+    mut entries: Vec<Vec<u8>>,
+    has_precheck: bool,
+) -> ApiResult<Assessment> {
+    let reader =
+        (node.read_stored_view(ViewKind::Latest)).ok_or(kumo_node::RequestError::CatchingUp)?;
+    let (entries, ids) = Cost::Write
+        .run({
+            let reader = reader.clone();
+            move || {
+                // The write does the same, so a backdated count is compared with the balance at its time.
+                update_observed_quantities(&mut entries, &reader)?;
+                let ids = list_pruned_candidates(&entries, &reader)?;
+                Ok((entries, ids))
+            }
+        })
+        .await?;
+    let pruned_targets = match ids.is_empty() {
+        true => PrunedTargets::new(),
+        // Without a hub, the quantity of such a decision is unknown.
+        false => (node.search_history(&reader, TargetSearch { ids }).await).unwrap_or_default(),
+    };
+    Cost::Write
+        .run(move || {
+            let assessor = Assessor {
+                reader: &reader,
+                pruned_targets,
+                has_precheck,
+                has_moved_goods: false,
+                overrides_protection: false,
+                dispatch_increase: 0,
+                receipt_loss: 0,
+            };
+            assessor.assess_entries(&entries)
+        })
+        .await
+}
+
+/// Returns the targets of the decisions in `entries` that are no open conflicts. Those have their operation in a row.
+fn list_pruned_candidates(entries: &[Vec<u8>], reader: &ViewReader) -> ApiResult<Vec<EntryId>> {
+    let mut ids = BTreeSet::new();
+    for operation in entries
+        .iter()
+        .flat_map(|bytes| decode_operations(bytes).unwrap_or_default())
+    {
+        if let Action::Decide(Decision { id, .. }) = operation.action
+            && reader.get(&Conflict::encode_key(id))?.is_none()
+        {
+            ids.insert(id);
+        }
+    }
+    Ok(Vec::from_iter(ids))
+}
+
+/// What `line` adds to the goods in stock and in transit, other than by an issue.
+fn compute_gain(type_tag: u8, movement: &Movement<'_>, line: &Line<'_>) -> i64 {
+    let quantity = line.quantity as i64;
+    match (movement.kind, movement.source) {
+        (MovementKind::Receipt(_), _) => quantity - line.expected as i64,
+        // It removes a loss from the list that headquarters follows up.
+        (MovementKind::AcknowledgeLoss(..), _) => -quantity,
+        (MovementKind::Stock, None) => quantity,
+        (MovementKind::Stock, Some(_)) if type_tag == tag::STOCK_ADJUST => -quantity,
+        _ => 0,
+    }
+}
+
+/// Sums the losses of the lines of `operations`. With the `sign` -1, it sums those of their reversal.
+fn sum_losses(operations: &[Operation<'_>], sign: i64) -> u64 {
+    let mut sum = 0u64;
+    for operation in operations {
+        if let Action::Move(movement) = &operation.action {
+            for line in movement.lines.iter() {
+                let loss = -sign * compute_gain(operation.type_tag, movement, line);
+                sum = sum.saturating_add(loss.max(0) as u64);
+            }
+        }
+    }
+    sum
+}
+
+fn convert_name(name: &[u8]) -> &str {
+    str::from_utf8(name).unwrap_or_default()
+}
+
+struct Assessor<'a> {
+    reader: &'a ViewReader,
+    pruned_targets: PrunedTargets,
+    has_precheck: bool,
+    /// Whether an earlier operation of the request may have changed the rows that `reader` shows.
+    has_moved_goods: bool,
+    /// Whether the present entry does so.
+    overrides_protection: bool,
+    /// What amendments add to dispatches that have arrived. A short receipt then loses that too.
+    dispatch_increase: u64,
+    /// The losses that amendments add to receipts. The draft of an amendment states the increase again that way.
+    receipt_loss: u64,
+}
+
+impl Assessor<'_> {
+    fn assess_entries(mut self, entries: &[Vec<u8>]) -> ApiResult<Assessment> {
+        let mut assessment = Assessment::default();
+        for (index, bytes) in entries.iter().enumerate() {
+            let (mut quantity, earlier_increase) = (0u64, self.dispatch_increase);
+            for operation in decode_operations(bytes).unwrap_or_default() {
+                quantity = quantity.saturating_add(self.measure_operation(&operation)?);
+                self.has_moved_goods |= matches!(
+                    operation.action,
+                    Action::Move(_)
+                        | Action::EndHandoff(_)
+                        | Action::JoinReceipt { .. }
+                        | Action::Decide(_)
+                );
+            }
+            let overrides_protection = std::mem::take(&mut self.overrides_protection);
+            if quantity > 0 || overrides_protection || self.dispatch_increase > earlier_increase {
+                assessment.entry_indexes.insert(index);
+            }
+            assessment.quantity = assessment.quantity.saturating_add(quantity);
+            assessment.overrides_protection |= overrides_protection;
+        }
+        let implied_loss = self.dispatch_increase.saturating_sub(self.receipt_loss);
+        assessment.quantity = assessment.quantity.saturating_add(implied_loss);
+        Ok(assessment)
+    }
+
+    fn measure_operation(&mut self, operation: &Operation<'_>) -> ApiResult<u64> {
+        match &operation.action {
+            Action::Move(movement) if operation.type_tag == tag::HANDOFF_ACCEPT => {
+                let (name, line) = (
+                    movement
+                        .shipment()
+                        .map_or(&[][..], |shipment| shipment.name),
+                    &movement.lines[0],
+                );
+                Ok(match self.find_open_quantity(name, Some(line))? {
+                    Some(open_quantity) if !self.has_moved_goods => {
+                        open_quantity.saturating_sub(line.quantity)
+                    }
+                    None if movement.options.is_additional && !self.has_moved_goods => 0,
+                    // An early acceptance loses whatever its dispatch turns out to have more.
+                    _ => UNKNOWN_QUANTITY,
+                })
+            }
+            Action::Move(movement) => {
+                self.overrides_protection |= movement.options.overrides_escrow;
+                Ok(sum_losses(std::slice::from_ref(operation), 1))
+            }
+            Action::EndHandoff(end) => Ok(
+                match (end.quantity, self.find_open_quantity(end.name, None)?) {
+                    (None, _) => 0,
+                    _ if self.has_moved_goods => UNKNOWN_QUANTITY,
+                    (Some(quantity), Some(open_quantity)) => open_quantity.saturating_sub(quantity),
+                    (Some(_), None) => self.measure_missing_subject(),
+                },
+            ),
+            Action::Count(count) => self.measure_count(count),
+            Action::Decide(decision) => self.measure_decision(decision),
+            _ => Ok(0),
+        }
+    }
+
+    /// Without the precheck, the operation is saved, and may apply once its subject has arrived.
+    fn measure_missing_subject(&self) -> u64 {
+        match self.has_precheck && !self.has_moved_goods {
+            true => 0,
+            false => UNKNOWN_QUANTITY,
+        }
+    }
+
+    /// Returns the largest line in transit under `name`. With `goods`, it must have that item and lot.
+    fn find_open_quantity(&self, name: &[u8], goods: Option<&Line<'_>>) -> ApiResult<Option<u64>> {
+        let shipments = query::get_shipments(self.reader, convert_name(name))?;
+        let lines = shipments.iter().flat_map(|shipment| &shipment.lines);
+        Ok(lines
+            .filter(|line| {
+                goods.is_none_or(|goods| {
+                    [goods.item, goods.lot] == [line.item.as_bytes(), line.lot.as_bytes()]
+                })
+            })
+            .map(|line| line.quantity)
+            .max())
+    }
+
+    /// The ledger first applies the variance from the observed balance, and a reconcile may then replace the present one.
+    fn measure_count(&self, count: &Count<'_>) -> ApiResult<u64> {
+        if self.has_moved_goods {
+            return Ok(UNKNOWN_QUANTITY);
+        }
+        let [site, item, lot] =
+            [count.stock.site, count.stock.item, count.stock.lot].map(convert_name);
+        let observed_quantity = count.observed_balance.unwrap_or(0).max(0) as u64;
+        let quantity = query::get_stock(self.reader, site, item, lot)?.quantity;
+        Ok(quantity
+            .max(observed_quantity)
+            .saturating_sub(count.counted))
+    }
+
+    fn measure_decision(&mut self, decision: &Decision<'_>) -> ApiResult<u64> {
+        let (id, conflict_key) = (decision.id, Conflict::encode_key(decision.id));
+        let conflict_row = self.reader.get(&conflict_key)?;
+        let bytes = match (&conflict_row, decision.kind) {
+            // The goods of an open conflict are not in the ledger.
+            (Some(_), DecisionKind::Resolve | DecisionKind::Reverse) if !self.has_moved_goods => {
+                return Ok(0);
+            }
+            (Some(row), _) => Conflict::decode(&conflict_key, row)
+                .map_err(ViewError::from)?
+                .operation
+                .to_vec(),
+            (None, _) => match (self.reader.read_operation(id), self.pruned_targets.get(&id)) {
+                (Ok(Some(entry)), _) => entry.bytes,
+                (Ok(None), _) => return Ok(self.measure_missing_subject()),
+                (Err(_), Some(entry)) => entry.bytes.clone(),
+                (Err(ViewError::Pruned(_)), None) => return Ok(UNKNOWN_QUANTITY),
+                (Err(error), None) => return Err(error.into()),
+            },
+        };
+        let mut target = Target::from_entry(&bytes);
+        if let Some(value) = self.reader.get(&DecisionRow::encode_key(id))? {
+            let row: DecisionRow = decode_record(&value).map_err(ViewError::from)?;
+            target.apply_amendments(&row.amended_lines);
+        }
+        Ok(match &decision.kind {
+            DecisionKind::Correct => sum_losses(&target.operations, 1),
+            DecisionKind::Resolve | DecisionKind::Reverse => sum_losses(&target.operations, -1),
+            DecisionKind::Amend(amendment) => self.measure_amendment(amendment, &target)?,
+        })
+    }
+
+    fn measure_amendment(
+        &mut self,
+        amendment: &Amendment<'_>,
+        target: &Target<'_>,
+    ) -> ApiResult<u64> {
+        let Some(target_line) = target.find_line(amendment) else {
+            return Ok(0);
+        };
+        let (movement, type_tag) = (
+            &target_line.movement,
+            target.operations[target_line.operation_index].type_tag,
+        );
+        let (line, amended_line) = (
+            movement.lines[0],
+            amendment.build_movement(movement).lines[0],
+        );
+        let loss = compute_gain(type_tag, movement, &line)
+            - compute_gain(type_tag, movement, &amended_line);
+        let (loss, increase) = (
+            loss.max(0) as u64,
+            amended_line.quantity.saturating_sub(line.quantity),
+        );
+        // The greater outflow keeps the target's `override_escrow`.
+        self.overrides_protection |= increase > 0 && movement.options.overrides_escrow;
+        match movement.kind {
+            MovementKind::Receipt(_) => self.receipt_loss = self.receipt_loss.saturating_add(loss),
+            MovementKind::Dispatch(shipment)
+                if self
+                    .find_open_quantity(shipment.name, Some(&line))?
+                    .is_none() =>
+            {
+                self.dispatch_increase = self.dispatch_increase.saturating_add(increase)
+            }
+            _ => {}
+        }
+        Ok(loss)
+    }
+}
