@@ -148,6 +148,8 @@ directory and give it a line here. `scripts/check_links.py` checks that.
 - [Stalled and abandoned API clients](interfaces/api-limits.md)
 - [What the library exposes](interfaces/library-surface.md)
 - [Console: redraws, taps and paging](interfaces/console-redraw-and-paging.md)
+- [Console: supervisors and write-offs](interfaces/console-supervisors.md)
+- [Console: translations](interfaces/console-translations.md)
 - [Console: results that nobody has seen](interfaces/console-unseen-results.md)
 - [CSV rows with two readings](interfaces/ambiguous-csv.md)
 - [The crew's jobs: waybills, imports, stocktakes, amendments and exports](interfaces/crew-jobs.md)

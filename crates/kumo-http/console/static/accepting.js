@@ -8,11 +8,11 @@ import { describeOperation, joinQuestions } from "./text.js";
 import { checkEarlierReceipts, checkEarlyReceipts, checkOpenHandoffs } from "./waybills.js";
 import { createWriteButton } from "./writes.js";
 
-const ARRIVED_FIELD = { ...QUANTITY_FIELD, label: formatMessage("waybills:quantityArrived"), minimum: 0 };
+const ARRIVED_FIELD = { ...QUANTITY_FIELD, label: formatMessage("waybills:quantityThatArrived"), minimum: 0 };
 const SENT_FIELD = {
   ...QUANTITY_FIELD,
   name: "sent",
-  label: formatMessage("waybills:quantityWaybill"),
+  label: formatMessage("waybills:quantityOnWaybill"),
   isOptional: true,
 };
 
@@ -34,10 +34,10 @@ export function createAcceptButton(row, rulesVersion) {
         await checkEarlyReceipts([row]),
         rulesVersion < 5 &&
           quantity < row.quantity &&
-          formatMessage("waybills:otherWillCountAs", { quantity: row.quantity - quantity }),
+          formatMessage("waybills:otherQuantityWillCountAsLost", { quantity: row.quantity - quantity }),
       ),
     completeValues: async ({ quantity }) => {
-      if (quantity === 0 && rulesVersion >= 5) throw new InputError(formatMessage("waybills:nothingArrivedIfNothing"));
+      if (quantity === 0 && rulesVersion >= 5) throw new InputError(formatMessage("waybills:nothingHasArrived"));
       return {};
     },
     buildRequest: (values) => ({
@@ -57,11 +57,11 @@ export function createUnlistedAcceptButton(rulesVersion) {
   return createWriteButton(
     formatMessage("waybills:acceptUnlistedWaybill"),
     {
-      title: formatMessage("waybills:acceptGoodsArrivedBefore"),
+      title: formatMessage("waybills:acceptGoodsThatArrivedBeforeTheirHandoff"),
       fields: [
         { name: "handoff", label: formatMessage("common:waybill") },
         { name: "from", label: formatMessage("common:fromSite"), nameKind: "site" },
-        { ...SITE_FIELD, name: "to", label: formatMessage("common:siteLabel") },
+        { ...SITE_FIELD, name: "to", label: formatMessage("common:toSite") },
         ITEM_FIELD,
         LOT_FIELD,
         ARRIVED_FIELD,

@@ -19,7 +19,7 @@ let shownNames = "";
 async function resumeConfirmation(hubs) {
   failure = "";
   await postJson("/v1/confirmer/trust-hubs", { hubs }, undefined, RESUME_TIMEOUT_MS).catch((error) => {
-    failure = formatMessage("shell:confirmationNotResumed", { cause: describeFailure(error) });
+    failure = formatMessage("shell:confirmationHasNotResumed", { cause: describeFailure(error) });
   });
 }
 
@@ -31,20 +31,22 @@ export function showHubAlert(status) {
   // A tap that was aimed at the page, or at an alert about other hubs, must not vouch for these.
   if (names !== shownNames) suspendButtons(container);
   shownNames = names;
-  document.title = hubs.length > 0 ? formatMessage("shell:confirmationStoppedKumo") : "kumo";
+  document.title = hubs.length > 0 ? formatMessage("shell:confirmationHasStoppedKumo") : "kumo";
   if (hubs.length === 0) {
     failure = "";
     return container.replaceChildren();
   }
   const advice = status.roles.includes("admin")
-    ? formatMessage("shell:onlyDeviceOwnerCan", { ownerAccess: OWNER_ACCESS })
-    : formatMessage("shell:askAdminOpenTheir");
+    ? formatMessage("shell:onlyThisDeviceOwnerCanResumeIt", { ownerAccess: OWNER_ACCESS })
+    : formatMessage("shell:askAdminToOpenTheirConsole");
   const action = canAdminister(status)
-    ? createButton(formatMessage("shell:noDiskWasRestored"), () => suspendButtons(container, resumeConfirmation(hubs)))
+    ? createButton(formatMessage("shell:noDiskWasRestoredOrReplaced"), () =>
+        suspendButtons(container, resumeConfirmation(hubs)),
+      )
     : createElement("p", {}, advice);
   patchChildren(container, [
-    createElement("h2", {}, formatMessage("shell:confirmationStopped")),
-    createElement("p", {}, formatMessage("shell:theseHubsRebootedCannot", { names })),
+    createElement("h2", {}, formatMessage("shell:confirmationHasStopped")),
+    createElement("p", {}, formatMessage("shell:theseHubsHaveRebooted", { names })),
     action,
     createElement("p", {}, failure),
   ]);

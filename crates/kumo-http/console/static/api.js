@@ -59,6 +59,7 @@ import { saveFile, tokenStorage } from "./app.js";
  * @property {Operation} operation
  * @property {string | null} reason
  * @typedef {Record<string, string | number>} Query
+ * @typedef {{name: string, pin: string}} Approval That of a supervisor.
  * @typedef {{unit: string, completed_count: number, total_count: number}} Transfer
  * @typedef {{upload: Transfer | null, download: Transfer | null, seconds_left: number | null}} Merge
  * @typedef {Merge & {name: string | null, site: string | null}} SiteMerge
@@ -216,6 +217,15 @@ export function postDraft(route, body, query = {}) {
   });
 }
 
+/** @param {string} path @param {object} body */
+export function putJson(path, body) {
+  return sendRequest(path, {
+    method: "PUT",
+    body: JSON.stringify(body),
+    signal: AbortSignal.timeout(WRITE_TIMEOUT_MS),
+  });
+}
+
 /** @param {string} path */
 export function deleteResource(path) {
   return sendRequest(path, { method: "DELETE", signal: AbortSignal.timeout(WRITE_TIMEOUT_MS) });
@@ -244,13 +254,18 @@ export async function readOperation(id) {
   return (await getJson("/v1/history", { from: position, limit: 1 })).items[0].operation;
 }
 
-/** The operations in `body.entries` are sent as NDJSON, one entry each. @param {string} path @param {Record<string, any>} body @param {string} [idempotencyKey] */
-export function postJson(path, body, idempotencyKey, timeoutMs = WRITE_TIMEOUT_MS) {
+/** The operations in `body.entries` are sent as NDJSON, one entry each. @param {string} path @param {Record<string, any>} body @param {string} [idempotencyKey] @param {number} [timeoutMs] @param {Approval} [approval] */
+export function postJson(path, body, idempotencyKey, timeoutMs = WRITE_TIMEOUT_MS, approval = undefined) {
   const headers = {
     "content-type": body.entries ? "application/x-ndjson" : "application/json",
     ...(idempotencyKey && { "idempotency-key": idempotencyKey }),
+    // A header value outside Latin-1 would throw, and no PIN has such a character.
+    ...(approval && { "supervisor-pin": approval.pin.replace(/\D/g, "?") }),
   };
+  const url = approval
+    ? `${path}${path.includes("?") ? "&" : "?"}${new URLSearchParams({ supervisor: approval.name })}`
+    : path;
   const operator = /^\/v1\/(operations|idempotency-keys|conflict-groups)/.test(path) ? getClerk()?.name : undefined;
   const lines = (body.entries ?? [body]).map((/** @type {object} */ entry) => JSON.stringify({ ...entry, operator }));
-  return sendRequest(path, { method: "POST", headers, body: lines.join("\n"), signal: AbortSignal.timeout(timeoutMs) });
+  return sendRequest(url, { method: "POST", headers, body: lines.join("\n"), signal: AbortSignal.timeout(timeoutMs) });
 }

@@ -11,7 +11,9 @@ const app = Reflect.get(window, "kumoApp");
 export const tokenStorage = app ?? localStorage;
 
 /** How a user gets the owner's token back. */
-export const OWNER_ACCESS = app ? formatMessage("shell:signAsOwnerApp") : formatMessage("shell:linkFromKumoConsole");
+export const OWNER_ACCESS = app
+  ? formatMessage("shell:signInAsOwnerInAppMenu")
+  : formatMessage("shell:linkFromKumoConsole");
 
 /** How long a browser may take to start a download. */
 const LINK_LIFETIME_MS = 60_000;

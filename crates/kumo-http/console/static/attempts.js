@@ -8,7 +8,7 @@ import { ApiError, generateName, getClerk, getJson, MAX_PAGE_LIMIT, postJson, WR
 import { getNodeTime, recordClocks } from "./clock.js";
 import { dateMovements, isCountedSince, MAX_UNDATED_AGE_MS } from "./counts.js";
 import { discardFigures } from "./figures.js";
-/** @import {HistoryItem, Receipt, Status} from "./api.js" */
+/** @import {Approval, HistoryItem, Receipt, Status} from "./api.js" */
 import { formatMessage } from "./i18n.js";
 import { recordWrite } from "./receipts.js";
 import {
@@ -183,7 +183,7 @@ async function mayBeInHistory(attempt, receipt) {
  */
 async function describeDoubt(attempt, receipt) {
   if (await mayBeInHistory(attempt, receipt)) {
-    return formatMessage("forms:possiblySavedCheckHistory", { write: describeAttempt(attempt) });
+    return formatMessage("forms:possiblySaved", { write: describeAttempt(attempt) });
   }
   const runId = attempt.node?.run_id;
   const status = await getJson("/v1/status", {}, AbortSignal.timeout(WRITE_TIMEOUT_MS)).catch(() => undefined);
@@ -193,7 +193,7 @@ async function describeDoubt(attempt, receipt) {
 
 /** @param {Attempt} attempt */
 function describeMissingRecord(attempt) {
-  return formatMessage("forms:noRecordIfDevice", { write: describeAttempt(attempt) });
+  return formatMessage("forms:noRecordIfThisDeviceWasWipedOrRestoredMeanwhile", { write: describeAttempt(attempt) });
 }
 
 /** Whether `error` proves that its own request was not saved. @param {unknown} error @returns {error is ApiError} */
@@ -236,8 +236,8 @@ function isKeyMismatch(error) {
   return error instanceof ApiError && error.code === "idempotency_mismatch";
 }
 
-/** Sends `attempt`, and returns false if another request has its key. @param {Attempt} attempt @param {string} dialogId The dialog that reports its own results. @returns {Promise<boolean>} */
-async function postAttempt(attempt, dialogId, isFirstRequest = false) {
+/** Sends `attempt`, and returns false if another request has its key. @param {Attempt} attempt @param {string} dialogId The dialog that reports its own results. @param {Approval} [approval] @returns {Promise<boolean>} */
+async function postAttempt(attempt, dialogId, approval, isFirstRequest = false) {
   const { body, key, issuedBody } = attempt;
   const { ownKey, time = 0, isDated } = listAttempts().find((other) => isSameRequest(other, attempt)) ?? attempt;
   const isEdited = (/** @type {object} */ sentBody) =>
@@ -250,7 +250,7 @@ async function postAttempt(attempt, dialogId, isFirstRequest = false) {
     const parameters = [attempt.skipsPrecheck && "precheck=false", body.entries && "bulk=true"];
     const path = [attempt.path, parameters.filter(Boolean).join("&")].filter(Boolean).join("?");
     const postBody = (/** @type {object} */ sentBody) =>
-      postJson(path, sentBody, ownKey ?? (isEdited(sentBody) ? `${key};supersede` : key));
+      postJson(path, sentBody, ownKey ?? (isEdited(sentBody) ? `${key};supersede` : key), WRITE_TIMEOUT_MS, approval);
     // After a mismatch the key is in use, so the other form saves nothing. It gets a receipt if it is the saved one.
     response = await postBody(firstBody).catch((error) =>
       secondBody && isKeyMismatch(error) ? postBody(secondBody) : Promise.reject(error),
@@ -261,7 +261,7 @@ async function postAttempt(attempt, dialogId, isFirstRequest = false) {
     if (error instanceof ApiError && error.code === "retry_undecidable" && isSuperseding && isFirstRequest) {
       discardAttempt(attempt);
       localStorage.setItem(ATTEMPTS_KEY, JSON.stringify([...listAttempts(), { ...attempt, ownKey: generateName() }]));
-      return postAttempt(attempt, dialogId);
+      return postAttempt(attempt, dialogId, approval);
     }
     throw error;
   }
@@ -280,13 +280,13 @@ async function postAttempt(attempt, dialogId, isFirstRequest = false) {
     if (!isSameRequest(other, attempt)) {
       const doubt = await describeDoubt(other, receipt);
       if (doubt) {
-        savedMessage = formatMessage("forms:savedWrite", { write: saved });
+        savedMessage = formatMessage("forms:saved", { write: saved });
         [savedMessage, doubt].forEach(addResult);
       } else if (other.dialogId === dialogId) continue;
       else if (other.description !== attempt.description)
         addResult(formatMessage("common:notSaved", { write: earlier }));
       else {
-        savedMessage = formatMessage("forms:savedOnceReplacesInterrupted", { write: saved, earlier });
+        savedMessage = formatMessage("forms:savedOnceItReplacesInterruptedAttempt", { write: saved, earlier });
         addResult(savedMessage);
       }
     } else if (other.dialogId !== dialogId) addLateAttempt(other);
@@ -302,13 +302,14 @@ async function postAttempt(attempt, dialogId, isFirstRequest = false) {
  *
  * @param {Attempt} attempt
  * @param {Attempt[]} ownAttempts The earlier attempts of its dialog, which another tab may have removed from storage.
+ * @param {Approval} [approval]
  */
-export async function sendAttempt(attempt, ownAttempts = []) {
+export async function sendAttempt(attempt, ownAttempts = [], approval = undefined) {
   const firstAttempt = [...listAttempts(), ...ownAttempts].find((other) => isSameRequest(other, attempt));
   const datedAttempt = firstAttempt ?? listLateAttempts().find((other) => isSameRequest(other, attempt));
   if (datedAttempt) Object.assign(attempt, { time: datedAttempt.time, isDated: datedAttempt.isDated });
   try {
-    await storeAndPostAttempt(attempt, ownAttempts);
+    await storeAndPostAttempt(attempt, ownAttempts, approval);
   } catch (error) {
     const isFinal = error instanceof SupersededError || (isRefusal(error) && isFinalRefusal(error));
     // A node that has lost a key never rules out its first attempt, so no further retry would end the doubt.
@@ -324,15 +325,15 @@ export async function sendAttempt(attempt, ownAttempts = []) {
   }
 }
 
-/** Leaves a failed retry in storage. @param {Attempt} attempt @param {Attempt[]} ownAttempts */
-async function storeAndPostAttempt(attempt, ownAttempts) {
+/** Leaves a failed retry in storage. @param {Attempt} attempt @param {Attempt[]} ownAttempts @param {Approval} [approval] */
+async function storeAndPostAttempt(attempt, ownAttempts, approval) {
   const storedAttempts = listAttempts();
   const storedAttempt = storedAttempts.find((other) => isSameRequest(other, attempt));
   const isRetry = storedAttempt !== undefined;
   if (isRetry) await dateOldAttempt(storedAttempt);
   else localStorage.setItem(ATTEMPTS_KEY, JSON.stringify([...storedAttempts, attempt]));
   try {
-    if (await postAttempt(attempt, attempt.dialogId, !isRetry)) return;
+    if (await postAttempt(attempt, attempt.dialogId, approval, !isRetry)) return;
   } catch (error) {
     if (isRefusal(error) && !isRetry) discardUnsavedAttempt(attempt);
     throw error;

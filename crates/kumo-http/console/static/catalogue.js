@@ -28,7 +28,7 @@ async function checkBarcode(item, barcode) {
   /** @type {CatalogueItem[]} */
   const entries = barcode ? (await getJson("/v1/items", { barcode })).items : [];
   const other = entries.find((entry) => entry.item !== item);
-  return other && formatMessage("catalogue:itemBarcodeTooSo", { item: isolateName(other.item) });
+  return other && formatMessage("catalogue:itemHasThisBarcodeToo", { item: isolateName(other.item) });
 }
 
 /** Returns a question if an item has `item` or `name` as its code or name, in any case. @param {string} item @param {string} name */
@@ -38,7 +38,7 @@ async function checkSecondCode(item, name) {
   const other = lists
     .flat()
     .find((entry) => [entry.item, entry.name].some((text) => texts.includes(text?.toLowerCase())));
-  return other && formatMessage("catalogue:itemMaySameOne", { item: isolateName(other.item) });
+  return other && formatMessage("catalogue:itemMayBeSameOne", { item: isolateName(other.item) });
 }
 
 /** `item.set` replaces the whole entry, so each action repeats the fields that it does not change. @param {CatalogueItem} entry */
@@ -60,8 +60,8 @@ function createItemActions(entry) {
       { type: "item.set", ...storedFields, protected: !entry.protected },
       {
         title: entry.protected
-          ? formatMessage("catalogue:endProtectionItem", { item: label })
-          : formatMessage("catalogue:protectEachDeviceGets", { item: label }),
+          ? formatMessage("catalogue:endProtectionOfItem", { item: label })
+          : formatMessage("catalogue:protectItem", { item: label }),
         fields: [NOTE_FIELD],
       },
     ),
@@ -74,18 +74,22 @@ function createAdminButtons() {
       formatMessage("catalogue:addItem"),
       { type: "item.set" },
       {
-        title: formatMessage("catalogue:addItemOnceThere"),
+        title: formatMessage("catalogue:addItemOnceThereIsCatalogueNewStockMust"),
         fields: [{ name: "item", label: formatMessage("catalogue:code") }, ...listItemFields({})],
         findWarning: async ({ item, name, barcode }) =>
           (await findCatalogueItem(item))
-            ? formatMessage("catalogue:replacesItem", { item: isolateName(item) })
+            ? formatMessage("catalogue:thisReplacesItem", { item: isolateName(item) })
             : [await checkSecondCode(item, name), await checkBarcode(item, barcode)].filter(Boolean).join(" ") ||
               undefined,
         className: "primary",
       },
     ),
-    createImportButton(formatMessage("catalogue:importItems"), "items", formatMessage("catalogue:codeNameUnitBarcode")),
-    createImportButton(formatMessage("catalogue:importSites"), "sites", formatMessage("catalogue:codeName")),
+    createImportButton(
+      formatMessage("catalogue:importItems"),
+      "items",
+      formatMessage("catalogue:codeNameUnitAndBarcode"),
+    ),
+    createImportButton(formatMessage("catalogue:importSites"), "sites", formatMessage("catalogue:codeAndName")),
   ];
 }
 
@@ -122,7 +126,7 @@ export async function renderCatalogue({ search, after, limit }, status) {
       createImportButton(
         formatMessage("catalogue:importOpeningStock"),
         "stock",
-        formatMessage("catalogue:siteItemLotExpiry"),
+        formatMessage("catalogue:siteItemLotExpiryAndQuantity"),
       ),
     ),
     createTable(
@@ -134,7 +138,7 @@ export async function renderCatalogue({ search, after, limit }, status) {
         "",
       ],
       tableRows,
-      search ? formatMessage("catalogue:noItemMatches") : formatMessage("catalogue:thereNoCatalogueAdmin"),
+      search ? formatMessage("catalogue:noItemMatches") : formatMessage("catalogue:thereIsNoCatalogue"),
     ),
   ];
   return { elements, next };

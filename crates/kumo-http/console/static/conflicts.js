@@ -69,13 +69,13 @@ function createCompetitorTable(conflict, page) {
     const operation = { title: findTaskTitle(conflict, entry.operation), ...entry.operation };
     return createHistoryRow({ ...entry, operation }, page.confirmed_length);
   });
-  return createTable(HISTORY_HEADINGS, rows, formatMessage("conflicts:thereNoCompetingEntry"));
+  return createTable(HISTORY_HEADINGS, rows, formatMessage("conflicts:thereIsNoCompetingEntry"));
 }
 
 /** @param {Conflict} conflict */
 function openCompetitors(conflict) {
   const title = formatMessage("conflicts:orderedBefore", { operation: describeConflict(conflict) });
-  return openListDialog(title, formatMessage("conflicts:olderEntriesNotAvailable"), async (container, signal) => {
+  return openListDialog(title, formatMessage("conflicts:olderEntriesAreNotAvailable"), async (container, signal) => {
     const items = [];
     for (let after = ""; after !== null;) {
       const page = await getJson(`/v1/conflicts/${conflict.id}/competitors`, { after }, signal);
@@ -100,7 +100,7 @@ function createReversalButtons({ operation }, page) {
     (entry) => !entry.reason && getReturnedShipment(entry.operation) === (operation.handoff ?? operation.shipment),
   );
   if (!cancellation) return [];
-  const title = formatMessage("conflicts:goodsDidArriveReverse");
+  const title = formatMessage("conflicts:goodsDidArrive");
   return [
     createOperationButton(title, { type: "entry.reverse", id: cancellation.id }, { title, fields: [NOTE_FIELD] }),
   ];
@@ -126,7 +126,7 @@ async function renderCompetitors(conflict, isConfirmed) {
     return createElement(
       "p",
       {},
-      formatMessage("conflicts:competingEntriesNotAvailable", { cause: describeFailure(error) }),
+      formatMessage("conflicts:competingEntriesAreNotAvailable", { cause: describeFailure(error) }),
     );
   }
 }
@@ -145,8 +145,8 @@ function createConflictRow(conflict) {
     return createWriteButton(label, { title, fields: [], buildRequest });
   };
   const actions = createActions(
-    hasMovement(conflict) ? createDecisionButton(formatMessage("conflicts:recordOne"), "conflict.correct") : "",
-    createDecisionButton(formatMessage("conflicts:closeOne"), "conflict.resolve"),
+    hasMovement(conflict) ? createDecisionButton(formatMessage("conflicts:recordThisOne"), "conflict.correct") : "",
+    createDecisionButton(formatMessage("conflicts:closeThisOne"), "conflict.resolve"),
   );
   return {
     key: conflict.id,
@@ -166,7 +166,7 @@ async function renderRelatedConflicts({ id, conflicts: firstConflicts, conflict_
     return refreshPage();
   };
   return [
-    createElement("h3", {}, formatMessage("conflicts:rejectedWithMore", { quantity: conflictCount - 1 })),
+    createElement("h3", {}, formatMessage("conflicts:rejectedWithIt", { quantity: conflictCount - 1 })),
     createTable(
       [formatMessage("common:entry"), formatMessage("common:device"), ""],
       conflicts.map(createConflictRow),
@@ -181,10 +181,12 @@ async function renderRelatedConflicts({ id, conflicts: firstConflicts, conflict_
 /** @param {StockChange} change */
 function createChangeRow(change) {
   const remarks = [
-    change.shortfall > 0 && formatMessage("common:ledgerLacked", { shortfall: change.shortfall }),
+    change.shortfall > 0 && formatMessage("common:ledgerLackedShortfall", { shortfall: change.shortfall }),
     change.reservation_shortfall > 0 &&
-      formatMessage("conflicts:reservedWillMissing", { reservationShortfall: change.reservation_shortfall }),
-    change.needs_recount && formatMessage("conflicts:willNeedRecount"),
+      formatMessage("conflicts:reservationShortfallReservedWillBeMissing", {
+        reservationShortfall: change.reservation_shortfall,
+      }),
+    change.needs_recount && formatMessage("conflicts:itWillNeedRecount"),
   ];
   const after = addDetail(formatNumber(change.quantity_after), remarks.filter(Boolean).join(" "));
   return {
@@ -197,8 +199,8 @@ function createChangeRow(change) {
 function createOtherChangeRow(change, index) {
   const [name, to] = [change.name, change.to].map((text) => isolateName(text ?? ""));
   const details = {
-    handoff: formatMessage("conflicts:transitWaybill", { to, name }),
-    loss: formatMessage("conflicts:lostTransit"),
+    handoff: formatMessage("conflicts:inTransitToWaybillName", { to, name }),
+    loss: formatMessage("conflicts:lostInTransit"),
     reservation: formatMessage("conflicts:reserved"),
   };
   const item = addDetail(describeItem(change), details[change.kind]);
@@ -243,7 +245,7 @@ async function renderGroup({ value: group, latest, confirmed }) {
     );
   const badge = createBadge(latest.conflict_count === confirmed?.conflict_count ? "confirmed" : "tentative");
   const preview = [
-    createElement("h3", {}, formatMessage("conflicts:ifGoodsDidMove")),
+    createElement("h3", {}, formatMessage("conflicts:ifGoodsDidMoveRecordingThatGives")),
     createTable(
       [
         formatMessage("common:site"),
@@ -261,21 +263,23 @@ async function renderGroup({ value: group, latest, confirmed }) {
           formatMessage("conflicts:furtherChangesNotListed", { omittedChangeCount: group.omitted_change_count }),
         )
       : "",
-    group.needs_hub ? createElement("p", {}, formatMessage("conflicts:theseFiguresMayLack")) : "",
+    group.needs_hub ? createElement("p", {}, formatMessage("conflicts:theseFiguresMayLackPartOfDelivery")) : "",
   ];
   return createElement(
     "article",
     {},
     createElement("h2", {}, `${isolateName(cause.writer)}: ${describeConflict(cause)} `, badge),
     addDetail(
-      formatMessage("conflicts:ledgerRejectedBecause", { cause: describeReason(cause.reason, cause.operation) }),
+      formatMessage("conflicts:ledgerRejectedThisBecauseCause", {
+        cause: describeReason(cause.reason, cause.operation),
+      }),
       describeDetails(cause.operation),
     ),
-    createElement("h3", {}, formatMessage("conflicts:orderedBeforeLabel")),
+    createElement("h3", {}, formatMessage("conflicts:orderedBeforeIt")),
     await renderCompetitors(cause, confirmed !== undefined),
     ...(await renderRelatedConflicts(group)),
     ...(isCorrectable ? preview : []),
-    !isCorrectable && hasCount ? createElement("p", {}, formatMessage("conflicts:noGoodsMovedCount")) : "",
+    !isCorrectable && hasCount ? createElement("p", {}, formatMessage("conflicts:noGoodsMoved")) : "",
     setKey(
       createActions(
         isCorrectable ? createGroupButton(formatMessage("conflicts:recordMovement"), group, "correct") : "",
@@ -299,8 +303,8 @@ export async function renderConflicts(query) {
   for (const row of rows) elements.push(setKey(await renderGroup(row), row.key));
   const emptyText =
     query.site || query.search || query.after
-      ? formatMessage("conflicts:thereNoConflictMatches")
-      : formatMessage("conflicts:thereNoConflict");
+      ? formatMessage("conflicts:thereIsNoConflictThatMatches")
+      : formatMessage("conflicts:thereIsNoConflict");
   if (rows.length === 0) elements.push(createElement("p", {}, emptyText));
   // The tab counts the conflicts of every site.
   if (rows.length === 0 && query.site && (await getJson("/v1/conflicts", { limit: 1 })).items.length > 0)

@@ -131,27 +131,27 @@ export async function findCountQuestion(operations, handoff) {
   const [first, last] = [counts[0], counts[counts.length - 1]];
   const hasOneTime = first.time === last.time;
   const describeCount = (/** @type {typeof first} */ count) =>
-    formatMessage("forms:wasCounted", {
+    formatMessage("forms:itemWasCountedAtSiteOnTime", {
       item: describeItem(count),
       site: isolateName(count.site),
       time: describeTime(count.time),
     });
   const description = hasOneTime
     ? describeCount({ ...row, time: first.time })
-    : formatMessage("forms:firstAndLast", { first: describeCount(first), last: describeCount(last) });
+    : formatMessage("forms:andLast", { first: describeCount(first), last: describeCount(last) });
   const [afterLabel, beforeLabel, unknownLabel] = hasOneTime
-    ? [formatMessage("forms:afterCount"), formatMessage("forms:beforeCount"), formatMessage("forms:unknownAskRecount")]
+    ? [formatMessage("forms:afterCount"), formatMessage("forms:beforeCount"), formatMessage("forms:unknown")]
     : [
         formatMessage("forms:afterBothCounts"),
         formatMessage("forms:beforeBothCounts"),
-        formatMessage("forms:betweenOrUnknownAsk"),
+        formatMessage("forms:betweenOrUnknown"),
       ];
   return {
-    text: formatMessage("forms:whenDidTheseGoods", { description }),
+    text: formatMessage("forms:whenDidTheseGoodsMove", { description }),
     answers: {
       [afterLabel]: [],
       ...(isWholeSiteCounted && { [beforeLabel]: [row.site] }),
-      [isWholeSiteCounted ? unknownLabel : formatMessage("forms:beforeOrUnknownAsk")]: null,
+      [isWholeSiteCounted ? unknownLabel : formatMessage("forms:beforeOrUnknown")]: null,
     },
   };
 }

@@ -61,9 +61,9 @@ function describeUnseenParts(writers) {
     .slice(0, MAX_NAMED_WRITER_COUNT)
     .map(
       ({ name, seconds_since_contact: seconds }) =>
-        `${isolateName(name)} (${seconds === null ? formatMessage("waybills:noContact") : formatMessage("waybills:lastContact", { age: describeAge(seconds) })})`,
+        `${isolateName(name)} (${seconds === null ? formatMessage("waybills:noContact") : formatMessage("waybills:lastContactAge", { age: describeAge(seconds) })})`,
     );
-  return formatMessage("waybills:theseDevicesMayReceived", { names: describeFirstOf(names, writers.length) });
+  return formatMessage("waybills:theseDevicesMayHaveReceivedParts", { names: describeFirstOf(names, writers.length) });
 }
 
 /** @param {string} shipment @param {{item: string, lot: string}} [goods] */
@@ -77,14 +77,14 @@ function createClosureEditor(shipment, goods) {
     const lines = operation.lines.filter(
       (/** @type {any} */ { item, lot }) => !goods || (item === goods.item && lot === goods.lot),
     );
-    if (lines.length === 0) throw new InputError(formatMessage("waybills:theseGoodsNoLonger"));
+    if (lines.length === 0) throw new InputError(formatMessage("waybills:theseGoodsAreNoLongerInTransit"));
     closure = { ...operation, lines };
     const loss = describeLines(lines.map((line) => ({ ...line, quantity: line.expected })));
     const advice = operation.closes
-      ? formatMessage("waybills:suchPartStillCounts")
+      ? formatMessage("waybills:suchPartStillCountsWhenItMerges")
       : formatMessage("waybills:connectThemFirst");
     status.replaceChildren(
-      createElement("p", {}, formatMessage("waybills:willCountAsLost", { loss })),
+      createElement("p", {}, formatMessage("waybills:lossWillCountAsLost", { loss })),
       writers.length > 0 ? createElement("p", {}, `${describeUnseenParts(writers)} ${advice}`) : "",
     );
   };
@@ -96,7 +96,7 @@ function createClosureEditor(shipment, goods) {
       ),
     );
   const readValues = () => {
-    if (!closure) throw new InputError(formatMessage("waybills:shipmentNotBeenRead"));
+    if (!closure) throw new InputError(formatMessage("waybills:shipmentHasNotBeenRead"));
     return closure;
   };
   return { elements: [status], readValues };
@@ -120,7 +120,7 @@ export function createCloseButton(shipment, waybill, goods) {
 function openDeliveryNote(site, shipment) {
   return openListDialog(
     formatMessage("waybills:deliveryNote"),
-    formatMessage("waybills:deliveryNoteNotAvailable"),
+    formatMessage("waybills:deliveryNoteIsNotAvailable"),
     async (container, signal) => {
       const { html } = await getJson("/v1/delivery-note", { site, shipment }, signal);
       const { page, printButton } = createPrintout(html, signal);
@@ -132,8 +132,8 @@ function openDeliveryNote(site, shipment) {
 /** @param {DeliveryEntry} entry */
 function describeAuthor({ writer, operator, kind }) {
   const name = operator ? describeOperator(operator) : isolateName(writer);
-  if (kind === "closure") return formatMessage("waybills:closedAsShortBy", { name });
-  return kind === "return" ? formatMessage("waybills:takenBackBy", { name }) : name;
+  if (kind === "closure") return formatMessage("waybills:closedAsShortByName", { name });
+  return kind === "return" ? formatMessage("waybills:takenBackByName", { name }) : name;
 }
 
 /** @param {DeliveryEntry[]} entries */
@@ -176,8 +176,8 @@ function createDeliveryRow(site, { shipment, waybill, from, to, dispatches, rece
 /** Lists the shipments from and to `site`, from the last one that changed. @param {string} site */
 export function openDeliveries(site) {
   return openListDialog(
-    formatMessage("waybills:deliveriesFrom", { site: isolateName(site) }),
-    formatMessage("waybills:deliveriesNotAvailable"),
+    formatMessage("waybills:deliveriesFromAndToSite", { site: isolateName(site) }),
+    formatMessage("waybills:deliveriesAreNotAvailable"),
     async (container, signal) => {
       /** @type {Delivery[]} */
       const deliveries = [];
@@ -197,7 +197,7 @@ export function openDeliveries(site) {
         container.replaceChildren(
           deliveries.every((delivery) => delivery.has_both_ends)
             ? ""
-            : createElement("p", {}, formatMessage("waybills:noHubAnsweredSo")),
+            : createElement("p", {}, formatMessage("waybills:noHubAnswered")),
           createTable(
             [
               formatMessage("common:waybill"),
@@ -207,7 +207,7 @@ export function openDeliveries(site) {
               "",
             ],
             deliveries.map((delivery) => createDeliveryRow(site, delivery)),
-            formatMessage("waybills:noShipmentLeftOr"),
+            formatMessage("waybills:noShipmentHasLeftOrReached"),
           ),
           next ? moreButton : "",
         );

@@ -91,9 +91,7 @@ export function createRowBadge({ latest, confirmed }) {
 /** A quantity with its badge, and its confirmed value if that differs. @param {number} value @param {number} confirmedValue */
 export function createFigure(value, confirmedValue, kind = value === confirmedValue ? "confirmed" : "tentative") {
   const note =
-    kind === "tentative"
-      ? createElement("small", {}, formatMessage("common:confirmedConfirmedValue", { confirmedValue }))
-      : "";
+    kind === "tentative" ? createElement("small", {}, formatMessage("common:confirmedValue", { confirmedValue })) : "";
   return createElement("span", { className: "figure" }, `${formatNumber(value)} `, createBadge(kind), note);
 }
 

@@ -13,6 +13,7 @@ import { describeSeparator, parseQuantity } from "./numbers.js";
  * @property {string} label
  * @property {string | number} [value]
  * @property {boolean} [isOptional]
+ * @property {boolean} [hasFocus] When its dialog opens, so that a scanner types into it.
  * @property {"checkbox" | "date" | "datetime-local" | "password"} [type]
  * @property {number} [minimum] Makes it an integer field.
  * @property {NameKind} [nameKind] The value is completed from, and checked against, the known names.
@@ -35,14 +36,14 @@ export const LOT_FIELD = { name: "lot", label: formatMessage("common:lot"), isOp
 /** @type {Field} */
 export const EXPIRY_FIELD = {
   name: "expires_on",
-  label: formatMessage("common:expires"),
+  label: formatMessage("common:expiresOn"),
   isOptional: true,
   type: "date",
 };
 /** @type {Field} */
 export const TIME_FIELD = {
   name: "occurred_at",
-  label: formatMessage("forms:timeIfEarlierThan"),
+  label: formatMessage("forms:timeIfEarlierThanNow"),
   isOptional: true,
   type: "datetime-local",
 };
@@ -61,16 +62,29 @@ function focusNextInput(event) {
 }
 
 /** @param {Field} field */
-export function createField({ name, label, value = "", isOptional = false, minimum, nameKind, filterName, type }) {
+export function createField({
+  name,
+  label,
+  value = "",
+  isOptional = false,
+  hasFocus = false,
+  minimum,
+  nameKind,
+  filterName,
+  type,
+}) {
   const initialValue = filterName ? readForm(getElement("filter"))[filterName] : String(value);
   const input = createElement("input", { name, value: initialValue, required: !isOptional, autocomplete: "off" });
+  input.autofocus = hasFocus;
   if (minimum !== undefined) {
     input.inputMode = "numeric";
     input.oninput = () => {
       const quantity = parseQuantity(input.value.trim());
       const isValid = Number.isSafeInteger(quantity) && quantity >= minimum;
       input.setCustomValidity(
-        isValid ? "" : describeSeparator(input.value) || formatMessage("forms:enterWholeNumberFrom", { minimum }),
+        isValid
+          ? ""
+          : describeSeparator(input.value) || formatMessage("forms:enterWholeNumberFromMinimum", { minimum }),
       );
     };
   }
@@ -82,13 +96,13 @@ export function createField({ name, label, value = "", isOptional = false, minim
     input.oninput = () => {
       const isValid =
         input.value === "" || new Date(input.value).getTime() <= getLatestTime() + MAX_CLOCK_DIFFERENCE_MS;
-      input.setCustomValidity(isValid ? "" : formatMessage("forms:enterTimeNotFuture"));
+      input.setCustomValidity(isValid ? "" : formatMessage("forms:enterTimeThatIsNotInFuture"));
     };
   }
   if (nameKind === "item" || name === "barcode") input.onkeydown = focusNextInput;
   if (nameKind === "item") completeItemName(input);
   if (nameKind) input.setAttribute("list", `${nameKind}-names`);
-  return createElement("label", {}, isOptional ? formatMessage("forms:optionalLabel", { label }) : label, input);
+  return createElement("label", {}, isOptional ? formatMessage("forms:labelOptional", { label }) : label, input);
 }
 
 /** Returns the values of the fields that are not empty. @param {HTMLElement} form @param {Field[]} fields */

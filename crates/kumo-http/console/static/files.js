@@ -1,6 +1,7 @@
 // The dialog that has the node read a CSV file or a workbook, and the imports that use it.
 
 import { postDraft, postJson } from "./api.js";
+import { sendWithApproval } from "./approvals.js";
 import { isRefusal } from "./attempts.js";
 import { createActions, createButton, createElement, createTable } from "./dom.js";
 import { createField, readFields } from "./fields.js";
@@ -19,9 +20,9 @@ const PREVIEW_ROW_COUNT = 20;
 /** Each is shown once the node's message asks for the command's flag of the same name. @type {Field[]} */
 const OPTION_FIELDS = [
   { name: "site", label: formatMessage("common:site"), nameKind: "site" },
-  { name: "counted_at", label: formatMessage("catalogue:timeCount"), type: "datetime-local" },
+  { name: "counted_at", label: formatMessage("catalogue:timeOfCount"), type: "datetime-local" },
   { name: "sheet", label: formatMessage("catalogue:worksheet") },
-  { name: "date_order", label: formatMessage("catalogue:dateOrderDmyOr") },
+  { name: "date_order", label: formatMessage("catalogue:dateOrder") },
   { name: "decimal_separator", label: formatMessage("catalogue:decimalSeparator") },
   { name: "encoding", label: formatMessage("catalogue:encoding") },
 ];
@@ -53,7 +54,7 @@ export function openFileDialog(title, hint, route, renderDraft) {
         message = message.replaceAll(`pass ${flag}`, `fill in ${flag}`).replaceAll(flag, `“${label}”`);
       }
       checkButton.hidden = false;
-      return createElement("p", { role: "alert" }, formatMessage("catalogue:fileNotRead", { cause: message }));
+      return createElement("p", { role: "alert" }, formatMessage("catalogue:fileIsNotRead", { cause: message }));
     };
     const checkFile = async () => {
       if (!fileInput.files?.length) return;
@@ -98,13 +99,15 @@ export function renderWarnings({ warnings }) {
 /** Returns the result for the user. An import needs no idempotency key, since it adds nothing twice. @param {ImportDraft} draft */
 async function saveImport({ operations, row_numbers: rowNumbers }) {
   try {
-    await postJson("/v1/operations?bulk=true", { entries: operations }, undefined, IMPORT_TIMEOUT_MS);
+    await sendWithApproval(formatMessage("catalogue:import"), (approval) =>
+      postJson("/v1/operations?bulk=true", { entries: operations }, undefined, IMPORT_TIMEOUT_MS, approval),
+    );
     await refreshPage();
-    return formatMessage("catalogue:fileImported");
+    return formatMessage("catalogue:fileIsImported");
   } catch (error) {
-    if (!isRefusal(error)) return formatMessage("catalogue:resultUnknownSelectFile", { cause: describeFailure(error) });
+    if (!isRefusal(error)) return formatMessage("catalogue:resultIsUnknown", { cause: describeFailure(error) });
     const message = error.message.replace(/^line \d+/, error.line ? `row ${rowNumbers[error.line - 1]}` : "");
-    return formatMessage("catalogue:nothingImported", { cause: describeMessage(message, error.code) });
+    return formatMessage("catalogue:nothingIsImported", { cause: describeMessage(message, error.code) });
   }
 }
 
@@ -130,7 +133,7 @@ function renderImport(draft) {
   const rows = indexes.slice(0, PREVIEW_ROW_COUNT).map((index) => ({
     key: index,
     cells: [
-      formatMessage("catalogue:rowRow", {
+      formatMessage("catalogue:row", {
         row: rowNumbers[index],
         operation: describeOperation(operations[index].operations?.at(-1) ?? operations[index]),
       }),
@@ -144,6 +147,11 @@ function renderImport(draft) {
 /** @param {string} label @param {"items" | "sites" | "stock"} kind @param {string} columns */
 export function createImportButton(label, kind, columns) {
   return createButton(label, () =>
-    openFileDialog(label, formatMessage("catalogue:selectCsvOrXlsx", { columns }), `import/${kind}`, renderImport),
+    openFileDialog(
+      label,
+      formatMessage("catalogue:selectCsvOrXlsxFileWithColumns", { columns }),
+      `import/${kind}`,
+      renderImport,
+    ),
   );
 }

@@ -6,7 +6,7 @@ import { ApiError, hasToken } from "./api.js";
 import { OWNER_ACCESS } from "./app.js";
 import { getElement } from "./dom.js";
 import { renderMerges } from "./fleet.js";
-import { formatMessage, formatTime } from "./i18n.js";
+import { DETAIL_SEPARATOR, formatMessage, formatTime } from "./i18n.js";
 import { translateMessage } from "./node_messages.js";
 import { patchChildren } from "./redraw.js";
 import { describeAge, describeFailure } from "./text.js";
@@ -42,24 +42,26 @@ export function showStatus(status) {
   const seconds = status.seconds_since_hub_contact;
   const contact =
     seconds === null
-      ? formatMessage("shell:noHubReachedSince")
-      : formatMessage("shell:lastReachedHub", { age: describeAge(seconds) });
+      ? formatMessage("shell:noHubReachedSinceStart")
+      : formatMessage("shell:lastReachedHubAge", { age: describeAge(seconds) });
   const count = status.own_unconfirmed_count;
   getElement("login").hidden = true;
   getElement("workspace").hidden = status.state !== "ready";
   setText("node-name", status.name ?? "");
   setText(
     "connection",
-    [contact, formatMessage("shell:unconfirmedWrites", { count }), describeLag(status)].filter(Boolean).join(" · "),
+    [contact, formatMessage("shell:unconfirmedWrites", { count }), describeLag(status)]
+      .filter(Boolean)
+      .join(DETAIL_SEPARATOR),
   );
   patchChildren(getElement("merges"), renderMerges(status.merges));
   showHubAlert(status);
   const wait = status.confirmation_wait;
   statusNotices = [
-    status.state === "ready" ? "" : formatMessage("shell:deviceCatchingUpShows"),
-    wait ? formatMessage("shell:writesSavedHereTheir", { cause: translateMessage(wait) }) : "",
+    status.state === "ready" ? "" : formatMessage("shell:thisDeviceIsCatchingUp"),
+    wait ? formatMessage("shell:writesAreSavedHere", { cause: translateMessage(wait) }) : "",
     ...[...status.problems, ...status.notices].map((text) => translateMessage(text)),
-    ...status.warnings.map((warning) => formatMessage("shell:warningWarning", { warning: translateMessage(warning) })),
+    ...status.warnings.map((warning) => formatMessage("shell:warning", { warning: translateMessage(warning) })),
   ];
   updateNotice();
 }
@@ -70,27 +72,26 @@ export function showStatusFailure(error) {
   if (needsToken) {
     getElement("login").hidden = false;
     getElement("workspace").hidden = true;
-    setText(
-      "login-error",
-      hasToken() ? formatMessage("shell:tokenWrongNodeRefused", { ownerAccess: OWNER_ACCESS }) : "",
-    );
-    statusNotices = [formatMessage("shell:enterNodeApiToken")];
+    setText("login-error", hasToken() ? formatMessage("shell:thisTokenIsWrong", { ownerAccess: OWNER_ACCESS }) : "");
+    statusNotices = [formatMessage("shell:enterThisNodeApiToken")];
   } else {
     const cause =
-      error instanceof ApiError ? translateMessage(error.message, error.code) : formatMessage("shell:kumoNodeDoesNot");
-    statusNotices = [formatMessage("shell:figuresMayOutDate", { cause })];
+      error instanceof ApiError
+        ? translateMessage(error.message, error.code)
+        : formatMessage("shell:kumoNodeDoesNotAnswer");
+    statusNotices = [formatMessage("shell:figuresMayBeOutOfDate", { cause })];
   }
   getElement("merges").replaceChildren();
   pageNotice = "";
   const text = lastResponseTime
-    ? formatMessage("shell:noStatusFromNode", { time: formatTime(lastResponseTime.getTime()) })
-    : formatMessage("shell:noStatusFromNodeLabel");
+    ? formatMessage("shell:noStatusFromThisNodeSince", { time: formatTime(lastResponseTime.getTime()) })
+    : formatMessage("shell:noStatusFromThisNode");
   setText("connection", needsToken ? "" : text);
   updateNotice();
 }
 
 /** @param {unknown} error The failure to read the selected page, or null after a success. */
 export function showPageFailure(error) {
-  pageNotice = error ? formatMessage("shell:pageCouldNotUpdated", { cause: describeFailure(error) }) : "";
+  pageNotice = error ? formatMessage("shell:thisPageCouldNotBeUpdated", { cause: describeFailure(error) }) : "";
   updateNotice();
 }

@@ -16,7 +16,7 @@ import {
 import { createField, ITEM_FIELD, readFields, SITE_FIELD } from "./fields.js";
 /** @import {HistoryItem, Operation} from "./api.js" */
 /** @import {PageRenderer} from "./pages.js" */
-import { formatMessage, formatNumber } from "./i18n.js";
+import { DETAIL_SEPARATOR, formatMessage, formatNumber } from "./i18n.js";
 import { createMistakeActions } from "./mistakes.js";
 import { describeDetails, findCatalogueItem, loadItemNames, resolveItem } from "./names.js";
 import { createOutcome } from "./receipts.js";
@@ -81,7 +81,7 @@ const MOVEMENT_LABELS = {
   "entry.reverse": formatMessage("history:reversed"),
   "entry.amend": formatMessage("history:amended"),
   "stock.unexplained": formatMessage("history:notExplainedByHistory"),
-  "stock.carried_forward": formatMessage("history:carriedForwardOlderEntries"),
+  "stock.carried_forward": formatMessage("history:carriedForward"),
   "stock.shortfall": formatMessage("history:leftWithoutRecordedReceipt"),
 };
 /** The reasons that the console and the imports write. Any other is a user's text. */
@@ -101,21 +101,23 @@ function createCardRow(line, index, { flaggedBy, createLineActions }) {
         ? formatMessage("history:toSite", { site })
         : formatMessage("history:fromSite", { site })
       : "";
-  const lot = line.lot && formatMessage("history:lotLot", { lot: isolateName(line.lot) });
+  const lot = line.lot && formatMessage("history:lot", { lot: isolateName(line.lot) });
   const counted = line.counted === undefined ? "" : formatNumber(line.counted);
   const surplus = isCountLine(line) ? line.lot_balance - (line.counted ?? 0) : 0;
   const numbers = line.shipment ? [paperNumbers.get(line.shipment), line.shipment].filter(Boolean) : [];
   const details = [
     numbers.length > 0 &&
-      formatMessage("history:waybillNumbers", { numbers: numbers.map((number) => isolateName(number)).join(" · ") }),
+      formatMessage("history:waybillNumbers", {
+        numbers: numbers.map((number) => isolateName(number)).join(DETAIL_SEPARATOR),
+      }),
     line.reason && (REASON_LABELS.get(line.reason) ?? isolateName(line.reason)),
     describeNotes(line),
     line.corrected_by && formatMessage("history:recordedByCorrection"),
-    surplus !== 0 && formatMessage("history:balanceDiffersFromCount", { change: describeChange(surplus) }),
+    surplus !== 0 && formatMessage("history:balanceDiffersFromCountByChange", { change: describeChange(surplus) }),
   ];
   const label = addDetail(
     [MOVEMENT_LABELS[line.type] ?? line.type, counted, otherSite, lot].filter(Boolean).join(" "),
-    details.filter(Boolean).join(" · "),
+    details.filter(Boolean).join(DETAIL_SEPARATOR),
   );
   if (line.id === flaggedBy) label.append(createWarning(formatMessage("history:causedRecount")));
   const cells = [
@@ -153,12 +155,12 @@ async function showCardLines(container, lines, lineCount, options) {
   const headings = [
     formatMessage("common:entry"),
     formatMessage("history:change"),
-    formatMessage("history:balanceAllLots"),
+    formatMessage("history:balanceOfAllLots"),
     formatMessage("common:device"),
     formatMessage("common:deviceTime"),
     "",
   ];
-  const table = createTable(headings, rows, formatMessage("history:stockNeverChanged"));
+  const table = createTable(headings, rows, formatMessage("history:thisStockHasNeverChanged"));
   const moreButton = createButton(formatMessage("history:showOlder"), () =>
     showCardLines(container, lines, lineCount + CARD_PAGE_LINE_COUNT, options),
   );
@@ -194,8 +196,8 @@ export async function openListDialog(title, failureText, fillContainer) {
 
 /** @param {string} site @param {string} item @param {string} [flaggedBy] */
 function openStockCard(site, item, flaggedBy) {
-  const title = formatMessage("history:stockCard", { item: isolateName(item), site: isolateName(site) });
-  return openListDialog(title, formatMessage("history:stockCardNotAvailable"), async (container, signal) => {
+  const title = formatMessage("history:stockCardOfItemAtSite", { item: isolateName(item), site: isolateName(site) });
+  return openListDialog(title, formatMessage("history:stockCardIsNotAvailable"), async (container, signal) => {
     const [lines, entry] = await Promise.all([
       getAllItems("/v1/stock-card", { site, item }, signal).then(orderCardLines),
       findCatalogueItem(item),
@@ -216,7 +218,7 @@ function openStockCard(site, item, flaggedBy) {
       return createElement(
         "div",
         {},
-        createWarning(formatMessage("history:amendedQuantity", { quantity: Math.abs(change) })),
+        createWarning(formatMessage("history:amendedToQuantity", { quantity: Math.abs(change) })),
         actions,
       );
     };
@@ -249,7 +251,7 @@ export function createCardSearchButton() {
     };
     container.append(form);
   };
-  return createButton(formatMessage("history:findItemUsedUp"), () =>
+  return createButton(formatMessage("history:findItemThatIsUsedUp"), () =>
     openListDialog(formatMessage("history:openStockCard"), "", fillContainer),
   );
 }
@@ -326,7 +328,9 @@ async function renderWriterHistory({ search, after, limit }) {
   } catch (error) {
     if (!(error instanceof ApiError && error.code === "not_found")) throw error;
     return {
-      elements: [createElement("p", {}, formatMessage("history:noDeviceNamed", { search: isolateName(search) }))],
+      elements: [
+        createElement("p", {}, formatMessage("history:noDeviceIsNamedSearch", { search: isolateName(search) })),
+      ],
       next: null,
     };
   }
@@ -337,7 +341,7 @@ async function createHistoryTable(entries, confirmedLength) {
   const operations = entries.filter(({ kind }) => kind === "operation");
   await Promise.all([loadSubjects(operations), loadItemNames(operations.map(({ operation }) => operation))]);
   const rows = operations.map((entry) => createHistoryRow(entry, confirmedLength));
-  return createTable(HISTORY_HEADINGS, rows, formatMessage("history:pageNoOperation"));
+  return createTable(HISTORY_HEADINGS, rows, formatMessage("history:thisPageHasNoOperation"));
 }
 
 /** Lists operations, newest first. The cursor is the position of the previous page's oldest entry. @type {PageRenderer} */
@@ -346,7 +350,8 @@ export async function renderHistory(query, status) {
   const { after, limit } = query;
   const end = after === "" ? status.length : Number(after);
   const page = await readHistoryBefore(end, Math.min(limit, end));
-  if (!page) return { elements: [createElement("p", {}, formatMessage("history:deviceNoOlderHistory"))], next: null };
+  if (!page)
+    return { elements: [createElement("p", {}, formatMessage("history:thisDeviceHasNoOlderHistory"))], next: null };
   const table = await createHistoryTable([...page.items].reverse(), page.confirmed_length);
   return { elements: [table], next: page.items[0]?.position ? String(page.items[0].position) : null };
 }

@@ -73,6 +73,9 @@ export function formatMessage(key, values = {}) {
   });
 }
 
+/** Separates the facts of one line. In Arabic, a middle dot would read as the digit zero. */
+export const DETAIL_SEPARATOR = formatMessage("common:detailSeparator");
+
 /** Like a `bdi` element, within plain text: `name` and the words around it cannot reorder each other. @param {string} name */
 export function isolateName(name = "") {
   if (!name || (direction === "ltr" && !BIDIRECTIONAL_PATTERN.test(name))) return name;

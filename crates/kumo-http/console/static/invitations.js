@@ -19,13 +19,11 @@ function createCopyField(label, value) {
 /** Asks before a device is limited to an unknown `site`. With a catalogue, the node refuses that. @param {string} site */
 async function checkSite(site) {
   if ((await isPlausibleName("site", site)) || (await hasCatalogue("site"))) return;
-  const names = suggestNames("site", site).map((name) =>
-    formatMessage("common:titleTitle", { title: isolateName(name) }),
-  );
+  const names = suggestNames("site", site).map((name) => formatMessage("common:title", { title: isolateName(name) }));
   const suggestions =
     names.length > 0 ? formatMessage("people:butNames", { names: formatList(names, "conjunction") }) : "";
-  if (!confirm(formatMessage("people:deviceKnowsNoSite", { site: isolateName(site), suggestions })))
-    throw new InputError(formatMessage("people:deviceKnowsNoSiteNamed", { site: isolateName(site), suggestions }));
+  if (!confirm(formatMessage("people:thisDeviceKnowsNoSiteNamedIsItNewSite", { site: isolateName(site), suggestions })))
+    throw new InputError(formatMessage("people:thisDeviceKnowsNoSiteNamed", { site: isolateName(site), suggestions }));
 }
 
 /** Invites a writer that is limited to its site. @param {Record<string, string>} values */
@@ -42,14 +40,14 @@ export async function createInvitation({ name, device_site: siteText }) {
     createElement(
       "p",
       { role: "status" },
-      formatMessage("people:anyoneWhoSeesCan", {
+      formatMessage("people:anyoneWhoSeesThisCanJoin", {
         name: isolateName(invitation.name),
         time: describeTime(invitation.expires_at_ms),
         addresses: formatList(invitation.addresses.map(isolateName), "disjunction"),
       }),
     ),
-    invitation.qr_code_svg ? createElement("img", { src, alt: formatMessage("people:qrCodeInvitation") }) : "",
-    createCopyField(formatMessage("people:linkAndroidApp"), invitation.link),
-    createCopyField(formatMessage("people:tokenKumoJoin"), invitation.token),
+    invitation.qr_code_svg ? createElement("img", { src, alt: formatMessage("people:qrCodeOfInvitation") }) : "",
+    createCopyField(formatMessage("people:linkForAndroidApp"), invitation.link),
+    createCopyField(formatMessage("people:tokenForKumoJoin"), invitation.token),
   );
 }

@@ -114,7 +114,7 @@ export async function checkOwnReservations(stock, quantity) {
   const share = rows.find(isShare);
   const reservation = rows.find((row) => !isShare(row));
   if (!reservation || quantity <= (share?.quantity ?? 0)) return undefined;
-  return formatMessage("lots:deviceReservedTheseGoods", { quantity: reservation.quantity });
+  return formatMessage("lots:thisDeviceHasReservedOfTheseGoods", { quantity: reservation.quantity });
 }
 
 /** Returns a question if the site has a usable lot that expires before that of `stock`. @param {Stock} stock */
@@ -123,7 +123,7 @@ export async function checkExpiryOrder({ site, item, expires_on: expiresOn }) {
   const earliest = (await listUsableLots(site, item)).find((lot) => lot.quantity > 0 && lot.expires_on < expiresOn);
   return (
     earliest &&
-    formatMessage("lots:lotExpiresEarlierUse", {
+    formatMessage("lots:lotExpiresEarlierOnDate", {
       lot: isolateName(earliest.lot),
       date: formatDate(earliest.expires_on),
     })
@@ -157,7 +157,7 @@ export async function proposeLots(site, item, quantity) {
     remainingQuantity -= addedQuantity;
   }
   if (remainingQuantity > 0)
-    throw new InputError(formatMessage("lots:onlyUsableDeviceRecord", { quantity: quantity - remainingQuantity }));
+    throw new InputError(formatMessage("lots:onlyAreUsableOnThisDevice", { quantity: quantity - remainingQuantity }));
   return lots.filter((lot) => lot.quantity > 0);
 }
 
@@ -170,8 +170,8 @@ async function listKnownLots(item) {
 /** @param {{item: string, lot: string}} goods */
 function describeUnknownLot({ item, lot }) {
   return lot
-    ? formatMessage("lots:deviceKnowsNoLot", { lot: isolateName(lot), item: isolateName(item) })
-    : formatMessage("lots:deviceKnowsNoStock", { item: isolateName(item) });
+    ? formatMessage("lots:thisDeviceKnowsNoLotOfItem", { lot: isolateName(lot), item: isolateName(item) })
+    : formatMessage("lots:thisDeviceKnowsNoStockWithoutLot", { item: isolateName(item) });
 }
 
 /** Equals the node's `fold_lot`. @param {string} lot */
@@ -190,8 +190,7 @@ export async function checkLotSpellings(goods) {
     const lots = lot ? await listKnownLots(item) : [];
     if (!lot || lots.some((name) => isSameName(name, lot))) continue;
     const other = lots.find((name) => foldLot(name) === foldLot(lot));
-    if (other)
-      return formatMessage("lots:newButDeviceKnows", { item: describeItem({ item, lot }), other: isolateName(other) });
+    if (other) return formatMessage("lots:itemIsNew", { item: describeItem({ item, lot }), other: isolateName(other) });
   }
   return undefined;
 }
@@ -229,7 +228,7 @@ function renderRecall({ stock, in_transit: handoffs, outflows, has_all_outflows:
     ]),
     ...handoffs.map(({ handoff, from, to, lot, quantity }) => [
       addDetail(
-        formatMessage("lots:transitFromWaybill", {
+        formatMessage("lots:inTransitFromToWaybill", {
           from: isolateName(from),
           to: isolateName(to),
           handoff: isolateName(handoff),
@@ -243,7 +242,7 @@ function renderRecall({ stock, in_transit: handoffs, outflows, has_all_outflows:
     addDetail(createName(line.site), describeSpelling(line.lot)),
     addDetail(
       line.other_site
-        ? formatMessage("lots:sentOtherSite", { otherSite: isolateName(line.other_site) })
+        ? formatMessage("lots:sentToOtherSite", { otherSite: isolateName(line.other_site) })
         : formatMessage("lots:issued"),
       describeNotes(line),
     ),
@@ -257,14 +256,14 @@ function renderRecall({ stock, in_transit: handoffs, outflows, has_all_outflows:
     line.time && describeTime(line.time),
   ]);
   return [
-    createElement("h3", {}, formatMessage("lots:where")),
+    createElement("h3", {}, formatMessage("lots:whereItIs")),
     createTable(
       [formatMessage("lots:location"), formatMessage("common:quantity")],
       locations.map((cells, key) => ({ key, cells })),
-      formatMessage("lots:noSiteLot"),
+      formatMessage("lots:noSiteHasThisLot"),
     ),
-    createElement("h3", {}, formatMessage("lots:whoGot")),
-    createElement("p", { role: "alert" }, hasAllOutflows ? "" : formatMessage("lots:listIncompleteNeedsLink")),
+    createElement("h3", {}, formatMessage("lots:whoGotIt")),
+    createElement("p", { role: "alert" }, hasAllOutflows ? "" : formatMessage("lots:thisListIsIncomplete")),
     createTable(
       [
         formatMessage("common:site"),
@@ -274,7 +273,7 @@ function renderRecall({ stock, in_transit: handoffs, outflows, has_all_outflows:
         formatMessage("common:time"),
       ],
       recipients.map((cells, key) => ({ key, cells })),
-      hasAllOutflows ? formatMessage("lots:nothingWasIssuedOr") : "",
+      hasAllOutflows ? formatMessage("lots:nothingWasIssuedOrSent") : "",
     ),
   ];
 }
@@ -284,8 +283,8 @@ function renderRecall({ stock, in_transit: handoffs, outflows, has_all_outflows:
 /** Lists the sites whose devices may still issue the lot of `hold`. @param {{hold: string, item: string, lot: string}} hold */
 function openDelivery(hold) {
   return openListDialog(
-    formatMessage("lots:whoReceivedHold", { item: describeItem(hold) }),
-    formatMessage("lots:listNotAvailable"),
+    formatMessage("lots:whoHasReceivedHoldOfItem", { item: describeItem(hold) }),
+    formatMessage("lots:listIsNotAvailable"),
     async (container, signal) => {
       /** @type {{confirmed: boolean, unanswered_hubs: string[], missing_sites: MissingSite[]}} */
       const delivery = await getJson(`/v1/holds/${encodeURIComponent(hold.hold)}/delivery`, {}, signal);
@@ -293,7 +292,7 @@ function openDelivery(hold) {
         key: row.site ?? "",
         cells: [
           createName(row.site ?? "") || formatMessage("lots:unknownSite"),
-          formatMessage("lots:receivedcountOfMembercount", {
+          formatMessage("lots:receivedCountOfMemberCount", {
             receivedCount: row.received_count,
             memberCount: row.member_count,
           }),
@@ -303,8 +302,8 @@ function openDelivery(hold) {
       }));
       const hubs = formatList(delivery.unanswered_hubs.map(isolateName));
       const warning = delivery.confirmed
-        ? hubs && formatMessage("lots:theseHubsNotAnswered", { hubs })
-        : formatMessage("lots:noHubReportsHold");
+        ? hubs && formatMessage("lots:theseHubsHaveNotAnswered", { hubs })
+        : formatMessage("lots:noHubReportsHoldYet");
       container.append(
         createElement("p", { role: "alert" }, warning),
         createTable(
@@ -315,7 +314,7 @@ function openDelivery(hold) {
             formatMessage("common:lastContact"),
           ],
           rows,
-          formatMessage("lots:everyDeviceReceived"),
+          formatMessage("lots:everyDeviceHasReceivedIt"),
         ),
       );
     },
@@ -359,21 +358,21 @@ function openRecall(isAdmin, selection) {
         const suggestions = isEmpty ? await suggestLots(item, lot) : undefined;
         const warning = suggestions && describeUnknownLot({ item, lot });
         const holdButton = createOperationButton(
-          formatMessage("lots:holdEverySite"),
+          formatMessage("lots:holdAtEverySite"),
           { type: "lot.hold", item, lot },
           {
-            title: formatMessage("lots:holdOfflineDeviceLearns", { item: describeItem({ item, lot }) }),
+            title: formatMessage("lots:holdOfflineDeviceLearnsOfItAsSoon", { item: describeItem({ item, lot }) }),
             fields: [NOTE_FIELD],
             generatedField: "hold",
             className: suggestions ? "" : "primary",
-            findWarning: async () => warning && formatMessage("lots:holdStopsOnlyGoods", { warning }),
+            findWarning: async () => warning && formatMessage("lots:holdStopsOnlyGoodsThatAreRecorded", { warning }),
             onSaved: showRecall,
           },
         );
-        const action = isAdmin ? holdButton : formatMessage("lots:adminCanPutLot");
+        const action = isAdmin ? holdButton : formatMessage("lots:adminCanPutThisLotOnHold");
         const holdState = suggestions
-          ? formatMessage("lots:nameHoldWhichStops")
-          : createWarning(formatMessage("common:hold"));
+          ? formatMessage("lots:thisNameHasHold")
+          : createWarning(formatMessage("common:onHold"));
         const reportedHolds = status.reported_holds.filter((/** @type {{item: string}} */ row) => row.item === item);
         const hold = createElement(
           "p",
@@ -384,7 +383,7 @@ function openRecall(isAdmin, selection) {
         result.replaceChildren(
           ...(suggestions
             ? [
-                createElement("p", { role: "alert" }, formatMessage("lots:checkSpelling", { warning })),
+                createElement("p", { role: "alert" }, formatMessage("lots:warningCheckSpelling", { warning })),
                 createActions(...suggestions.map(createSuggestion)),
                 ...missingWork,
                 hold,
@@ -393,7 +392,11 @@ function openRecall(isAdmin, selection) {
         );
       } catch (error) {
         result.replaceChildren(
-          createElement("p", { role: "alert" }, formatMessage("lots:lotNotTraced", { cause: describeFailure(error) })),
+          createElement(
+            "p",
+            { role: "alert" },
+            formatMessage("lots:lotIsNotTraced", { cause: describeFailure(error) }),
+          ),
         );
       }
     };
@@ -419,10 +422,10 @@ export function createReturnButton(stock) {
     formatMessage("lots:return"),
     { ...offer, ...(stock.protected && { override_escrow: true }) },
     {
-      title: formatMessage("lots:returnFromStaysHold", { item: describeItem(stock), site: isolateName(site) }),
+      title: formatMessage("lots:returnItemFromSite", { item: describeItem(stock), site: isolateName(site) }),
       fields: [
         { ...QUANTITY_FIELD, value: quantity },
-        { name: "to", label: formatMessage("common:siteLabel"), nameKind: "site" },
+        { name: "to", label: formatMessage("common:toSite"), nameKind: "site" },
         NOTE_FIELD,
       ],
       generatedField: "handoff",
@@ -430,7 +433,7 @@ export function createReturnButton(stock) {
       findWarning: async (values) => {
         const rows = await getAllItems("/v1/stock", { site, item });
         const onHand = rows.find((row) => row.lot === lot)?.quantity ?? 0;
-        if (values.quantity > onHand) throw new InputError(formatMessage("lots:onlyHand", { onHand }));
+        if (values.quantity > onHand) throw new InputError(formatMessage("lots:onlyOnHandAreOnHand", { onHand }));
         return undefined;
       },
     },
@@ -441,7 +444,7 @@ export function createReturnButton(stock) {
 export function createDisposeButton(stock, ownSites) {
   const { site, item, lot, quantity } = stock;
   return createWriteButton(formatMessage("lots:dispose"), {
-    title: formatMessage("lots:disposeItem", { item: describeItem({ item, lot }), site: isolateName(site) }),
+    title: formatMessage("lots:disposeOfItemAtSite", { item: describeItem({ item, lot }), site: isolateName(site) }),
     fields: [{ ...QUANTITY_FIELD, value: quantity }, NOTE_FIELD, TIME_FIELD],
     buildRequest: (values) => {
       const body = {
@@ -477,13 +480,13 @@ async function renderHolds(isAdmin, reportedHolds) {
         describeItem(row),
         createActions(
           createButton(formatMessage("lots:trace"), () => openRecall(isAdmin, row)),
-          isAdmin ? createButton(formatMessage("lots:who"), () => openDelivery(row)) : "",
+          isAdmin ? createButton(formatMessage("lots:whoHasIt"), () => openDelivery(row)) : "",
           isAdmin && holds.includes(row) ? releaseButton : "",
         ),
       ],
     };
   });
-  return rows.length > 0 ? [createTable([formatMessage("lots:holdEverySiteLabel"), ""], rows, "")] : [];
+  return rows.length > 0 ? [createTable([formatMessage("lots:onHoldAtEverySite"), ""], rows, "")] : [];
 }
 
 /** @param {number} dayCount */
@@ -509,7 +512,7 @@ export async function renderLots(query, status) {
     const isExpired = hasExpired(value);
     const warning = isExpired
       ? formatMessage("lots:expired")
-      : (value.expires_on ?? "9999") < formatUtcDate() && formatMessage("lots:mayExpiredCheckClocks");
+      : (value.expires_on ?? "9999") < formatUtcDate() && formatMessage("lots:mayHaveExpired");
     const cells = [
       createName(value.site),
       addDetail(describeItem(value), describeProduct({ ...value, expires_on: null })),
@@ -526,7 +529,7 @@ export async function renderLots(query, status) {
     formatMessage("lots:setExpiryDate"),
     { type: "lot.set" },
     {
-      title: formatMessage("lots:setExpiryDateLot"),
+      title: formatMessage("lots:setExpiryDateOfLotAtEvery"),
       fields: [ITEM_FIELD, { ...LOT_FIELD, isOptional: false }, { ...EXPIRY_FIELD, isOptional: false }],
       findWarning: async ({ item, lot }) =>
         (await listKnownLots(item)).some((name) => isSameName(name, lot))
@@ -546,8 +549,8 @@ export async function renderLots(query, status) {
       [
         formatMessage("common:site"),
         formatMessage("common:item"),
-        formatMessage("common:expires"),
-        formatMessage("common:hand"),
+        formatMessage("common:expiresOn"),
+        formatMessage("common:onHand"),
         "",
       ],
       tableRows,

@@ -10,6 +10,7 @@ import { createActions, createButton, createElement, getElement, readForm, setKe
 import { renderFleet } from "./fleet.js";
 import { showPageFailure, showStatus, showStatusFailure } from "./header.js";
 import { renderHistory } from "./history.js";
+import { renderHome } from "./home.js";
 import { applyLanguage, formatMessage, formatNumber } from "./i18n.js";
 import { renderLots } from "./lots.js";
 import { isKnownName, listOwnSites, refreshNames, suggestNames, trimName } from "./names.js";
@@ -34,7 +35,9 @@ const NETWORK_REFRESH_INTERVAL_MS = 15_000;
 /** A report searches history, so it does not follow every entry. */
 const REPORT_REFRESH_INTERVAL_MS = 10_000;
 const PAGE_ROW_COUNT = 50;
+/** The first is the default. */
 const PAGES = [
+  { name: "home", label: formatMessage("home:home"), render: renderHome, searchLabel: null },
   {
     name: "stock",
     label: formatMessage("shell:stock"),
@@ -213,7 +216,16 @@ async function renderTabs(selectedName) {
     conflicts: await describeRowCount("/v1/conflicts"),
     recounts: await describeRowCount("/v1/stock", { needs_recount: "true" }),
   };
-  return PAGES.map(({ name, label }) =>
+  // The home screen links to the other pages, and to those with work that waits.
+  const tabs =
+    selectedName === "home"
+      ? [
+          PAGES[0],
+          { name: "stock", label: formatMessage("home:allPages") },
+          ...PAGES.filter(({ name }) => counts[name]),
+        ]
+      : PAGES;
+  return tabs.map(({ name, label }) =>
     createElement(
       "a",
       { href: `#${name}`, ariaCurrent: name === selectedName ? "page" : null },

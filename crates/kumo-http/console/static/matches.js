@@ -19,7 +19,7 @@ async function findReceiptEntry({ handoff, to, item, lot }) {
   );
   const operation = lines.length === 1 ? await readOperation(lines[0].id) : undefined;
   if (!operation || operation.operations || operation.lines?.length > 1)
-    throw new InputError(formatMessage("waybills:receiptNotOneEntry"));
+    throw new InputError(formatMessage("waybills:receiptIsNotOneEntryWithOne"));
   const [{ id, time, change }] = lines;
   const quantity = card.filter(({ amends }) => amends === id).reduce((sum, line) => sum + line.change, change);
   return { id, time, quantity };
@@ -28,16 +28,16 @@ async function findReceiptEntry({ handoff, to, item, lot }) {
 /** Reverses `receipt`, and receives its goods as those of `handoff`. @param {Handoff} receipt @param {Handoff} handoff */
 export function createReplacementButton(receipt, handoff, className = "", waybill = handoff.handoff) {
   const { from, to, item, lot } = handoff;
-  const description = formatMessage("waybills:matchReceiptWithWaybill", {
+  const description = formatMessage("waybills:matchReceiptOfWithWaybill", {
     receipt: isolateName(receipt.handoff),
     receivedGoods: describeGoods(receipt),
     waybill: isolateName(waybill),
     sentGoods: describeGoods(handoff),
   });
   return createWriteButton(
-    formatMessage("common:matchWith", { receipt: isolateName(receipt.handoff) }),
+    formatMessage("common:matchWithReceipt", { receipt: isolateName(receipt.handoff) }),
     {
-      title: formatMessage("waybills:goodsRecordedWithWaybill", { description }),
+      title: formatMessage("waybills:goodsAreRecordedWithWaybillNames", { description }),
       fields: [NOTE_FIELD],
       completeValues: async () => ({ entry: await findReceiptEntry(receipt) }),
       buildRequest: ({ entry, note }) => {

@@ -17,7 +17,7 @@ const REASON_FIELD = { ...NOTE_FIELD, label: formatMessage("history:reason") };
 /** @type {import("./fields.js").Field} */
 const PARTIAL_FIELD = {
   name: "partial",
-  label: formatMessage("history:differenceReturnsTransit"),
+  label: formatMessage("history:differenceReturnsToTransit"),
   isOptional: true,
   type: "checkbox",
 };
@@ -58,13 +58,13 @@ async function checkShortfall(inflows, time, card) {
     const [onHand, reserved] = [row?.quantity ?? 0, row?.reserved ?? 0];
     const [site, goods] = [isolateName(inflow.site), describeGoods({ ...inflow, quantity: onHand })];
     if (inflow.quantity > onHand)
-      return formatMessage("history:onlySoLeavesShortfall", {
+      return formatMessage("history:hasOnlySoThisLeavesShortfallOf", {
         site,
         goods,
         shortfall: inflow.quantity - onHand + (row?.shortfall ?? 0),
       });
     if (inflow.quantity > onHand - reserved)
-      return formatMessage("history:onlySoLeavesLess", { site, goods, reserved });
+      return formatMessage("history:siteHasOnlyGoods", { site, goods, reserved });
   }
   return undefined;
 }
@@ -80,7 +80,7 @@ async function checkReservation(operation, line, { site, item }, quantity) {
     (getCurrentNode()?.rules_version ?? 0) >= 6 &&
     !(await findCatalogueItem(item))?.protected &&
     (await getAllItems("/v1/reservations", { site, item })).some((row) => row.reservation === reservation);
-  return isRestored ? undefined : formatMessage("history:comeBackAsUnreserved", { quantity });
+  return isRestored ? undefined : formatMessage("history:quantityComeBackAsUnreservedStock", { quantity });
 }
 
 /** Returns a question if `operation` is a dispatch whose goods are no longer all in transit. @param {Operation} operation */
@@ -94,7 +94,7 @@ async function checkReceivedDispatch(operation) {
   const isInTransit = (/** @type {Handoff} */ { item, lot = "", quantity }) =>
     rows.some((row) => row.item === item && row.lot === lot && row.quantity >= quantity);
   if ((operation.lines ?? [operation]).every(isInTransit)) return undefined;
-  return formatMessage("history:theseGoodsNotAll", { to: isolateName(to) });
+  return formatMessage("history:theseGoodsAreNotAllInTransit", { to: isolateName(to) });
 }
 
 /**
@@ -117,7 +117,7 @@ async function checkCorrection(line, card, amendedQuantity) {
   const questions = [
     isReversal &&
       parts.length > 1 &&
-      formatMessage("history:reversesEveryMovementEntry", { operation: describeOperation(operation) }),
+      formatMessage("history:thisReversesEveryMovementOfEntry", { operation: describeOperation(operation) }),
     isReversal && (await checkReceivedDispatch(operation)),
     await checkShortfall(inflows, line.time, card),
     await checkReservation(operation, line, card, quantity),
@@ -134,7 +134,7 @@ export function createMistakeActions(line, card, onSaved) {
     time: describeTime(time),
   });
   const amendButton = createWriteButton(formatMessage("history:amend"), {
-    title: formatMessage("history:amendEntry", { subject }),
+    title: formatMessage("history:amendEntryForSubject", { subject }),
     fields: [
       { ...QUANTITY_FIELD, label: formatMessage("history:rightQuantity"), minimum: 0 },
       REASON_FIELD,
@@ -146,12 +146,12 @@ export function createMistakeActions(line, card, onSaved) {
     buildRequest: ({ batch, quantity, note }) => ({
       path: "/v1/operations",
       body: { ...batch, note },
-      description: formatMessage("history:amendSubject", { subject, quantity }),
+      description: formatMessage("history:amendSubjectToQuantity", { subject, quantity }),
     }),
     findWarning: ({ quantity }) => checkCorrection(line, card, quantity),
     onSaved,
   });
-  const description = formatMessage("history:reverseEntry", { subject });
+  const description = formatMessage("history:reverseEntryForSubject", { subject });
   const reverseButton = createWriteButton(formatMessage("history:reverse"), {
     title: description,
     fields: [REASON_FIELD],

@@ -3,7 +3,7 @@
 import { getAllItems, getJson } from "./api.js";
 import { createElement, getElement, setKey } from "./dom.js";
 /** @import {CatalogueItem, Status} from "./api.js" */
-import { formatMessage } from "./i18n.js";
+import { DETAIL_SEPARATOR, formatMessage } from "./i18n.js";
 import { patchChildren } from "./redraw.js";
 import { describeNotes, isolateName } from "./text.js";
 
@@ -87,7 +87,9 @@ export async function loadItemNames(operations) {
 /** The name of the item of `operation`, and its notes. @param {Record<string, any>} operation */
 export function describeDetails(operation) {
   const name = itemNames.get(operation.item);
-  return [name !== operation.item && isolateName(name), describeNotes(operation)].filter(Boolean).join(" · ");
+  return [name !== operation.item && isolateName(name), describeNotes(operation)]
+    .filter(Boolean)
+    .join(DETAIL_SEPARATOR);
 }
 
 /** Whether the node refuses a name of `kind` that its catalogue lacks. @param {NameKind} kind */
@@ -214,5 +216,5 @@ export function suggestNames(kind, name) {
 /** Quotes a result of `suggestNames`, with the catalogue's name of an item. @param {NameKind} kind @param {string} suggestion */
 export function describeSuggestion(kind, suggestion) {
   const name = kind === "item" && similarItems.find(({ item }) => item === suggestion)?.name;
-  return `${formatMessage("common:titleTitle", { title: isolateName(suggestion) })}${name && name !== suggestion ? ` (${isolateName(name)})` : ""}`;
+  return `${formatMessage("common:title", { title: isolateName(suggestion) })}${name && name !== suggestion ? ` (${isolateName(name)})` : ""}`;
 }

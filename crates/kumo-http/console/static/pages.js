@@ -31,7 +31,7 @@ import {
   TIME_FIELD,
 } from "./fields.js";
 import { createCardSearchButton, createStockCardButton } from "./history.js";
-import { formatDate, formatList, formatMessage, formatNumber, hasMessage } from "./i18n.js";
+import { DETAIL_SEPARATOR, formatDate, formatList, formatMessage, formatNumber, hasMessage } from "./i18n.js";
 import {
   checkExpiryOrder,
   checkLotSpellings,
@@ -77,7 +77,7 @@ import { createOperationButton, createWriteButton } from "./writes.js";
 
 const STOCK_QUERY = { instances: "true", emptied: "true" };
 /** @type {Field[]} */
-const TRANSFER_FIELDS = [QUANTITY_FIELD, { name: "to", label: formatMessage("common:siteLabel"), nameKind: "site" }];
+const TRANSFER_FIELDS = [QUANTITY_FIELD, { name: "to", label: formatMessage("common:toSite"), nameKind: "site" }];
 
 /** @param {{site: string, item: string, lot: string}} row */
 function getStockKey({ site, item, lot }) {
@@ -88,10 +88,10 @@ function getStockKey({ site, item, lot }) {
 function describeRecount({ recount_reasons: reasons, shortfall, counted_at: countedAt }) {
   const texts = reasons?.map(({ code, message }) =>
     hasMessage(`recounts:${code}`) ? formatMessage(`recounts:${code}`) : message,
-  ) ?? [formatMessage("stock:countWasConcurrentWith")];
-  if (shortfall) texts.push(formatMessage("common:ledgerLacked", { shortfall }));
-  if (countedAt) texts.push(formatMessage("stock:lastCounted", { time: describeTime(countedAt) }));
-  return formatMessage("stock:countClear", { causes: texts.join(" ") });
+  ) ?? [formatMessage("stock:countWasConcurrentWithMovementOrRecords")];
+  if (shortfall) texts.push(formatMessage("common:ledgerLackedShortfall", { shortfall }));
+  if (countedAt) texts.push(formatMessage("stock:lastCountedOnTime", { time: describeTime(countedAt) }));
+  return formatMessage("stock:causesCountItToClearThis", { causes: texts.join(" ") });
 }
 
 /** A figure that is in doubt has no "confirmed" badge. @param {Stock | undefined} latest @param {Stock | undefined} confirmed */
@@ -100,8 +100,8 @@ function createStockFigure(latest, confirmed) {
   if (latest?.needs_recount) figure.querySelector(".confirmed")?.remove();
   const warnings = [
     latest?.needs_recount && formatMessage("stock:needsRecount"),
-    latest?.early_receipt_count && formatMessage("stock:receiptNoDispatchYet"),
-    latest && isHeld(latest) && formatMessage("common:hold"),
+    latest?.early_receipt_count && formatMessage("stock:receiptHasNoDispatchYet"),
+    latest && isHeld(latest) && formatMessage("common:onHold"),
   ];
   const content = createElement("div", {}, figure, ...warnings.flatMap((text) => (text ? createWarning(text) : [])));
   return addDetail(content, latest?.needs_recount ? describeRecount(latest) : "");
@@ -118,7 +118,7 @@ function createStockActions(stock, latest, ownSites) {
       formatMessage("stock:issue"),
       { type: "stock.issue", site, ...goods },
       {
-        title: formatMessage("stock:issueStock", { stock: subject }),
+        title: formatMessage("stock:issueStockSentence", { stock: subject }),
         fields: [QUANTITY_FIELD, NOTE_FIELD],
         findWarning: async ({ quantity }) =>
           joinQuestions(await checkOwnReservations(stock, quantity), await checkExpiryOrder(stock)),
@@ -136,7 +136,7 @@ function createStockActions(stock, latest, ownSites) {
         title: formatMessage("stock:reserveStock", { stock: subject }),
         fields: [
           QUANTITY_FIELD,
-          { name: "holder", label: formatMessage("stock:anotherDevice"), isOptional: true, nameKind: "member" },
+          { name: "holder", label: formatMessage("stock:forAnotherDevice"), isOptional: true, nameKind: "member" },
         ],
         generatedField: "reservation",
       },
@@ -145,7 +145,7 @@ function createStockActions(stock, latest, ownSites) {
       formatMessage("stock:send"),
       { type: "handoff.offer", from: site, ...goods },
       {
-        title: formatMessage("stock:sendAcceptedArrival", { stock: subject }),
+        title: formatMessage("stock:sendStock", { stock: subject }),
         fields: [
           ...TRANSFER_FIELDS,
           { name: "handoff", label: formatMessage("common:waybill"), isOptional: true },
@@ -160,7 +160,7 @@ function createStockActions(stock, latest, ownSites) {
     formatMessage("stock:count"),
     { type: "stock.count", site, item, lot, observed_quantity: shownQuantity, instance: latest?.instance },
     {
-      title: formatMessage("stock:countLedger", { stock: subject, shownQuantity }),
+      title: formatMessage("stock:countStock", { stock: subject, shownQuantity }),
       fields: [{ name: "counted", label: formatMessage("stock:countedQuantity"), minimum: 0 }, NOTE_FIELD],
       completeValues: (_, inputTimes) => findCountTime(inputTimes),
     },
@@ -182,14 +182,14 @@ function describeShare(stock, shares, otherShares, sites) {
     .map(({ holder, quantity }) => `${isolateName(holder)} ${formatNumber(quantity)}`);
   const parts = [
     formatMessage("stock:protected"),
-    share && formatMessage("stock:deviceShare", { quantity: share.quantity }),
+    share && formatMessage("stock:thisDeviceShare", { quantity: share.quantity }),
     holders.length > 0 && formatMessage("stock:otherShares", { holders: formatList(holders.sort()) }),
   ];
   const text = parts.filter(Boolean).join(". ");
   const { previous_escrow_owner: previousOwner, escrow_owner: owner } =
     sites.find(({ site }) => site === stock.site) ?? {};
   if (!previousOwner) return text;
-  return formatMessage("stock:takesOverRefillsOnce", {
+  return formatMessage("stock:takesOverRefillsOnceHasReachedHub", {
     text,
     owner: isolateName(owner),
     previousOwner: isolateName(previousOwner),
@@ -197,9 +197,9 @@ function describeShare(stock, shares, otherShares, sites) {
 }
 
 /** @param {boolean} isAdmin The node lets an admin's write replace a lot's date. */
-function createReceiveStockButton(isAdmin) {
+export function createReceiveStockButton(isAdmin, label = formatMessage("stock:receiveStock"), className = "primary") {
   return createWriteButton(
-    formatMessage("stock:receiveStock"),
+    label,
     {
       title: formatMessage("stock:receiveStock"),
       fields: [SITE_FIELD, ITEM_FIELD, LOT_FIELD, QUANTITY_FIELD, EXPIRY_FIELD, NOTE_FIELD, TIME_FIELD],
@@ -211,12 +211,12 @@ function createReceiveStockButton(isAdmin) {
           (await getAllItems("/v1/lots", { item })).find((row) => isSameName(row.lot, lot))?.expires_on;
         if (storedDate && storedDate !== expiresOn)
           throw new InputError(
-            formatMessage("stock:lotExpiresCorrectDate", { lot: isolateName(lot), date: formatDate(storedDate) }),
+            formatMessage("stock:lotExpiresOnDate", { lot: isolateName(lot), date: formatDate(storedDate) }),
           );
         return joinQuestions(
           await checkLotSpellings([{ item, lot }]),
           expiresOn < formatEarliestUtcDate() &&
-            formatMessage("stock:lotAlreadyExpired", { date: formatDate(expiresOn) }),
+            formatMessage("stock:lotHasAlreadyExpiredOnDate", { date: formatDate(expiresOn) }),
         );
       },
       buildRequest: ({ expires_on: expiresOn, ...values }) => {
@@ -226,17 +226,17 @@ function createReceiveStockButton(isAdmin) {
         return { path: "/v1/operations", body, description: describeOperation(receipt) };
       },
     },
-    "primary",
+    className,
   );
 }
 
 /** @param {string[]} ownSites */
-function createIssueButton(ownSites) {
+export function createIssueButton(ownSites) {
   return createWriteButton(
-    formatMessage("stock:issueStockLabel"),
+    formatMessage("stock:issueStock"),
     {
-      title: formatMessage("stock:issueLotsExpireFirst"),
-      fields: [SITE_FIELD, ITEM_FIELD, QUANTITY_FIELD, NOTE_FIELD, TIME_FIELD],
+      title: formatMessage("stock:issueLotsThatExpireFirst"),
+      fields: [SITE_FIELD, { ...ITEM_FIELD, hasFocus: true }, QUANTITY_FIELD, NOTE_FIELD, TIME_FIELD],
       completeValues: async ({ site, item, quantity }) => ({ lots: await proposeLots(site, item, quantity) }),
       findWarning: async ({ lots }) =>
         lots.some((/** @type {Stock} */ { lot }) => lot)
@@ -290,7 +290,7 @@ export async function renderStock(query, status) {
     [
       formatMessage("common:site"),
       formatMessage("common:item"),
-      formatMessage("common:hand"),
+      formatMessage("common:onHand"),
       formatMessage("stock:reserved"),
       "",
     ],
@@ -330,24 +330,21 @@ export async function renderRecounts(query, status) {
     cells: [
       createName(value.site),
       describeItem(value),
-      addDetail(
-        createStockFigure(latest, confirmed),
-        latest?.needs_recount ? "" : formatMessage("stock:countedCountTentative"),
-      ),
+      addDetail(createStockFigure(latest, confirmed), latest?.needs_recount ? "" : formatMessage("stock:counted")),
       createStockActions(value, latest, ownSites),
     ],
   }));
   const table = createTable(
     [formatMessage("common:site"), formatMessage("common:item"), formatMessage("stock:estimate"), ""],
     tableRows,
-    formatMessage("stock:noRowNeedsRecount"),
+    formatMessage("stock:noRowThatNeedsRecountMatches"),
   );
   // The tab counts the rows of every site.
   const hasHiddenRows =
     rows.length === 0 &&
     query.site &&
     (await getJson("/v1/stock", { needs_recount: "true", limit: 1 })).items.length > 0;
-  const hint = createElement("p", { className: "remark" }, formatMessage("stock:filterHidesRowsNeed"));
+  const hint = createElement("p", { className: "remark" }, formatMessage("stock:filterHidesRowsThatNeedRecount"));
   return { elements: hasHiddenRows ? [table, hint] : [table], next };
 }
 
@@ -360,7 +357,7 @@ function createReservationActions(row, status) {
     formatMessage("stock:issue"),
     { type: "stock.issue", reservation, instance, site, item, lot },
     {
-      title: formatMessage("stock:issueReserved", { item: describeItem(row), site: isolateName(site) }),
+      title: formatMessage("stock:issueReservedItemAtSite", { item: describeItem(row), site: isolateName(site) }),
       fields: [QUANTITY_FIELD, NOTE_FIELD],
     },
   );
@@ -371,7 +368,7 @@ function createReservationActions(row, status) {
       row,
       findWarning: async () =>
         isShare(row)
-          ? formatMessage("stock:shareProtectedStockWithout", { holder: isolateName(row.holder) })
+          ? formatMessage("stock:thisIsShareOfProtectedStock", { holder: isolateName(row.holder) })
           : undefined,
     },
   );
@@ -427,7 +424,7 @@ export async function renderReservations(query, status) {
           {},
           figure,
           latest?.shortfall
-            ? createWarning(formatMessage("stock:missingFromShelf", { shortfall: latest.shortfall }))
+            ? createWarning(formatMessage("stock:shortfallMissingFromShelf", { shortfall: latest.shortfall }))
             : "",
         ),
         actions,
@@ -463,7 +460,7 @@ function createHandoffActions(row, strayReceipts, rulesVersion) {
       .filter((receipt) => canJoinReceipt(receipt, row))
       .map(({ handoff: receipt }) =>
         createOperationButton(
-          formatMessage("common:matchWith", { receipt: isolateName(receipt) }),
+          formatMessage("common:matchWithReceipt", { receipt: isolateName(receipt) }),
           { type: "shipment.join", shipment: handoff, receipt },
           { fields: [NOTE_FIELD] },
         ),
@@ -480,7 +477,7 @@ async function readHandoffRows(path, query, createRowActions, earlyReceipts = []
     const { waybill, handoff } = addPaperNumber(row, shipments);
     const age = describeDispatchAge(shipments.find(({ shipment }) => shipment === handoff)?.dispatched_on);
     return formatMessage("common:waybillWaybill", {
-      waybill: [isolateName(waybill), isolateName(handoff), age].filter(Boolean).join(" · "),
+      waybill: [isolateName(waybill), isolateName(handoff), age].filter(Boolean).join(DETAIL_SEPARATOR),
     });
   };
   const getKey = (/** @type {Handoff} */ row) => [row.handoff];
@@ -501,7 +498,7 @@ async function readHandoffRows(path, query, createRowActions, earlyReceipts = []
         {},
         addDetail(describeItem(value), describeWaybill(value)),
         earlyReceipts.some((receipt) => isStrayReceipt(receipt, addPaperNumber(value, shipments)))
-          ? createWarning(formatMessage("stock:mayAcceptedAlready"))
+          ? createWarning(formatMessage("stock:mayBeAcceptedAlready"))
           : "",
       ),
       createFigure(latest?.quantity ?? 0, confirmed?.quantity ?? 0, confirmed ? undefined : "tentative"),
@@ -525,8 +522,8 @@ export async function renderHandoffs(query, status) {
   );
   const emptyText =
     query.site || query.search || query.after
-      ? formatMessage("stock:nothingTransitMatches")
-      : formatMessage("stock:nothingTransit");
+      ? formatMessage("stock:nothingIsInTransitThatMatches")
+      : formatMessage("stock:nothingIsInTransit");
   const elements = [
     createActions(createUnlistedAcceptButton(rulesVersion)),
     createTable(
@@ -543,7 +540,7 @@ export async function renderHandoffs(query, status) {
   ];
   if (earlyReceipts.tableRows.length > 0) {
     elements.push(
-      createElement("h2", {}, formatMessage("stock:acceptedBeforeSenderEntry")),
+      createElement("h2", {}, formatMessage("stock:acceptedBeforeSenderEntryHasArrived")),
       createTable(
         [
           formatMessage("stock:from"),
@@ -576,7 +573,7 @@ export async function renderLosses(query) {
   return {
     elements: [
       createTable(
-        [formatMessage("stock:destination"), formatMessage("common:item"), formatMessage("stock:lostTransit"), ""],
+        [formatMessage("stock:destination"), formatMessage("common:item"), formatMessage("stock:lostInTransit"), ""],
         tableRows,
         formatMessage("stock:noLossMatches"),
       ),
@@ -600,12 +597,12 @@ function createTaskActions(row, status) {
       { row, fields: [NOTE_FIELD] },
     ),
     createOperationButton(
-      formatMessage("stock:pass"),
+      formatMessage("stock:passOn"),
       { type: "task.handoff", task, instance },
       {
         row,
-        title: formatMessage("stock:passTitle", { title: isolateName(title) }),
-        fields: [{ name: "to", label: formatMessage("stock:device"), nameKind: "member" }],
+        title: formatMessage("stock:passOnTitle", { title: isolateName(title) }),
+        fields: [{ name: "to", label: formatMessage("stock:toDevice"), nameKind: "member" }],
       },
     ),
     createOperationButton(formatMessage("stock:release"), { type: "task.release", task, instance }, { row }),

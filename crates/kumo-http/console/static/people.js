@@ -1,9 +1,9 @@
 // The page of this device's clerks and tokens.
 
-import { deleteResource, generateName, postJson, saveToken } from "./api.js";
+import { deleteResource, generateName, postJson, putJson, saveToken } from "./api.js";
 import { OWNER_ACCESS } from "./app.js";
 import { createActions, createButton, createElement, createName, createTable } from "./dom.js";
-import { createField, InputError, readFields } from "./fields.js";
+import { createField, InputError, QUANTITY_FIELD, readFields } from "./fields.js";
 import { openListDialog } from "./history.js";
 /** @import {Field} from "./fields.js" */
 /** @import {PageRenderer} from "./pages.js" */
@@ -17,6 +17,7 @@ import { refreshPage } from "./writes.js";
 const SCOPE_LABELS = {
   owner: formatMessage("people:owner"),
   clerk: formatMessage("people:clerkWithPin"),
+  supervisor: formatMessage("people:supervisor"),
   read: formatMessage("people:readOnlyToken"),
   shared: formatMessage("people:sharedBrowser"),
 };
@@ -63,27 +64,40 @@ function createAccountButton(label, hint, fields, changeAccount) {
 function createInviteButton() {
   return createAccountButton(
     formatMessage("people:inviteDevice"),
-    formatMessage("people:deviceJoinsAsWriter"),
-    [NAME_FIELD, { name: "device_site", label: formatMessage("people:siteDevice"), nameKind: "site" }],
+    formatMessage("people:deviceJoinsAsWriterOfThatSite"),
+    [NAME_FIELD, { name: "device_site", label: formatMessage("people:siteOfDevice"), nameKind: "site" }],
     createInvitation,
   );
+}
+
+/** @param {string} label @param {string} hint @param {"clerk" | "supervisor"} scope */
+function createPersonButton(label, hint, scope) {
+  /** @type {Field} */
+  const pinField = { name: "pin", label: formatMessage("people:pinOf4OrMoreDigits"), type: "password" };
+  return createAccountButton(label, hint, [NAME_FIELD, pinField], async ({ name, pin }) => {
+    await postJson("/v1/accounts", { name, pin: normalizeDigits(pin ?? ""), scope });
+    return formatMessage(`people:added.${scope}`);
+  });
 }
 
 /** @param {boolean} isAdmin */
 function createOwnerButtons(isAdmin) {
   return createActions(
-    createAccountButton(
+    createPersonButton(
       formatMessage("people:addClerk"),
-      formatMessage("people:historyNamesClerkWho"),
-      [NAME_FIELD, { name: "pin", label: formatMessage("people:pinOrMoreDigits"), type: "password" }],
-      (values) =>
-        postJson("/v1/accounts", { ...values, pin: normalizeDigits(values.pin), scope: "clerk" }).then(() =>
-          formatMessage("people:clerkCanNowSign"),
-        ),
+      formatMessage("people:historyNamesClerkWhoIsSignedIn"),
+      "clerk",
+    ),
+    createPersonButton(formatMessage("people:addSupervisor"), formatMessage("people:supervisorHint"), "supervisor"),
+    createAccountButton(
+      formatMessage("people:setLimit"),
+      formatMessage("people:limitHint"),
+      [{ ...QUANTITY_FIELD, minimum: 0, value: getAccounts().writeOffLimit }],
+      (values) => putJson("/v1/write-off-limit", values).then(() => formatMessage("people:limitSaved")),
     ),
     createAccountButton(
       formatMessage("people:addReadOnlyToken"),
-      formatMessage("people:programOrBrowserWith"),
+      formatMessage("people:programOrBrowserWithThisTokenCan"),
       [NAME_FIELD],
       (values) =>
         postJson("/v1/accounts", { ...values, scope: "read" }).then(({ token }) =>
@@ -91,14 +105,14 @@ function createOwnerButtons(isAdmin) {
         ),
     ),
     createAccountButton(
-      formatMessage("people:requirePinBrowser"),
-      formatMessage("people:browserForgetsOwnerToken", { ownerAccess: OWNER_ACCESS }),
+      formatMessage("people:requirePinInThisBrowser"),
+      formatMessage("people:thisBrowserForgetsOwnerTokenEveryEarlier", { ownerAccess: OWNER_ACCESS }),
       [],
       async () => {
         await refreshAccounts();
-        if (listClerks().length === 0) throw new InputError(formatMessage("people:nobodyCouldWriteBrowser"));
+        if (listClerks().length === 0) throw new InputError(formatMessage("people:nobodyCouldWriteInThisBrowser"));
         saveToken((await postJson("/v1/accounts", { name: `browser-${generateName()}`, scope: "shared" })).token);
-        return formatMessage("people:browserNowNeedsPin");
+        return formatMessage("people:thisBrowserNowNeedsPinToWrite");
       },
     ),
     isAdmin ? createInviteButton() : "",
@@ -107,27 +121,28 @@ function createOwnerButtons(isAdmin) {
 
 /** @type {PageRenderer} */
 export async function renderPeople(_query, status) {
-  const { items, current } = getAccounts();
+  const { items, current, writeOffLimit } = getAccounts();
   const isOwner = current?.scope === "owner";
   const rows = items.map(({ name, scope }) => {
     const removeButton = createAccountButton(
       formatMessage("people:remove"),
-      formatMessage("people:losesAccessDevice", { name: isolateName(name) }),
+      formatMessage("people:nameLosesAccessToThisDevice", { name: isolateName(name) }),
       [],
       () =>
-        deleteResource(`/v1/accounts/${encodeURIComponent(name)}`).then(() => formatMessage("people:accountRemoved")),
+        deleteResource(`/v1/accounts/${encodeURIComponent(name)}`).then(() => formatMessage("people:accountIsRemoved")),
     );
     return { key: name, cells: [createName(name), SCOPE_LABELS[scope], isOwner ? removeButton : ""] };
   });
   const elements = [
     isOwner
       ? createOwnerButtons(status.roles.includes("admin"))
-      : createElement("p", {}, formatMessage("people:changeListSignOut", { ownerAccess: OWNER_ACCESS })),
+      : createElement("p", {}, formatMessage("people:toChangeThisListSignOut", { ownerAccess: OWNER_ACCESS })),
     createTable(
       [formatMessage("common:name"), formatMessage("people:account"), ""],
       rows,
-      formatMessage("people:deviceNoClerksOr"),
+      formatMessage("people:thisDeviceHasNoClerksOrTokens"),
     ),
+    createElement("p", {}, formatMessage("people:limit", { quantity: writeOffLimit })),
   ];
   return { elements, next: null };
 }

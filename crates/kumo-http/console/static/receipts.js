@@ -46,7 +46,7 @@ export function recordWrite(description, allReceipts, operation) {
 
 /** @param {string | null} reason @param {object} [operation] */
 export function createOutcome(reason, operation) {
-  if (reason === "duplicate") return formatMessage("forms:savedOnceByEarlier");
+  if (reason === "duplicate") return formatMessage("forms:savedOnceByEarlierAttempt");
   return reason
     ? createElement("span", {}, createBadge("rejected"), ` ${describeReason(reason, operation)}`)
     : formatMessage("forms:applied");
@@ -99,7 +99,7 @@ export async function renderRecentWrites() {
     const state = receipt.guaranteed && receipt.status === "tentative" ? "guaranteed" : receipt.status;
     const extent =
       rejectedCount && earlierIds.length > 0
-        ? formatMessage("forms:entriesRejectedCount", { rejectedCount, entryCount: earlierIds.length + 1 })
+        ? formatMessage("forms:rejectedCountOfEntryCountEntries", { rejectedCount, entryCount: earlierIds.length + 1 })
         : "";
     const outcome = addDetail(createOutcome(receipt.reason, operation), extent);
     return { key: receipt.id, cells: [description, createBadge(state), outcome] };

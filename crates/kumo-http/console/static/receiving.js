@@ -29,7 +29,7 @@ const WHOLE_CODE_PATTERN = /^\s*KUMO1.*9\s*$/is;
 /** Returns the text of the QR codes in `photo`. @param {Blob} photo */
 export async function readPhoto(photo) {
   const image = await createImageBitmap(photo).catch(() =>
-    Promise.reject(new InputError(formatMessage("waybills:fileNoImage"))),
+    Promise.reject(new InputError(formatMessage("waybills:fileIsNoImage"))),
   );
   for (const pixelCount of PHOTO_PIXEL_COUNTS) {
     const scale = Math.sqrt(pixelCount / (image.width * image.height));
@@ -44,7 +44,7 @@ export async function readPhoto(photo) {
     const { codes } = await postDraft("qr-codes", greenChannel, { width });
     if (codes.length > 0) return codes.join(" ");
   }
-  throw new InputError(formatMessage("waybills:photographNoReadableCode"));
+  throw new InputError(formatMessage("waybills:photographHasNoReadableCode"));
 }
 
 class ReceiptEditor {
@@ -52,7 +52,7 @@ class ReceiptEditor {
     headings: [formatMessage("common:expected"), formatMessage("common:arrived")],
     describeDifference: (difference) =>
       difference < 0
-        ? formatMessage("waybills:stayTransit", { quantity: -difference })
+        ? formatMessage("waybills:quantityStayInTransit", { quantity: -difference })
         : difference > 0
           ? formatMessage("waybills:difference.excess", { quantity: difference })
           : "",
@@ -69,7 +69,7 @@ class ReceiptEditor {
   #scanner = createElement(
     "div",
     { className: "fields" },
-    createElement("label", {}, formatMessage("waybills:scanOrPasteWaybill"), this.#codeInput),
+    createElement("label", {}, formatMessage("waybills:scanOrPasteWaybillCode"), this.#codeInput),
     createButton(formatMessage("waybills:useCamera"), () => this.#photoInput.click()),
     this.#photoInput,
   );
@@ -77,7 +77,7 @@ class ReceiptEditor {
   #content = createElement(
     "div",
     { hidden: true },
-    createElement("p", {}, formatMessage("waybills:enterOnlyWhatArrived")),
+    createElement("p", {}, formatMessage("waybills:enterOnlyWhatHasArrivedHere")),
     this.#sheet.element,
   );
   elements = [this.#scanner, this.#status, this.#content];
@@ -145,7 +145,7 @@ class ReceiptEditor {
     this.#waybill = waybill ?? undefined;
     if (!operation)
       return this.#status.replaceChildren(
-        formatMessage("waybills:waybillMoreCodesScan", {
+        formatMessage("waybills:waybillHasMoreCodes", {
           numbers: formatList(missingNumbers.map((number) => formatNumber(number))),
         }),
       );
@@ -153,7 +153,7 @@ class ReceiptEditor {
       isolateName(name),
     );
     this.#status.replaceChildren(
-      createElement("strong", {}, formatMessage("waybills:waybillFrom", { waybill: label, from, to }), " "),
+      createElement("strong", {}, formatMessage("waybills:waybillFromTo", { waybill: label, from, to }), " "),
       ...warnings.map((warning) => formatMessage("common:noteCause", { cause: describeMessage(warning) })),
     );
     this.#sheet.setLines(
@@ -172,7 +172,7 @@ class ReceiptEditor {
   readValues() {
     if (!this.#operation) throw new InputError(formatMessage("waybills:scanWaybillFirst"));
     const emptyLine = this.#sheet.lines.find(({ text, reference }) => text === "" && reference > 0);
-    if (emptyLine) throw new InputError(formatMessage("waybills:noQuantityEnterIf", { item: describeItem(emptyLine) }));
+    if (emptyLine) throw new InputError(formatMessage("waybills:itemHasNoQuantity", { item: describeItem(emptyLine) }));
     const sentQuantities = new Map(
       this.#operation.lines.map((/** @type {any} */ { item, lot, sent }) => [JSON.stringify([item, lot]), sent]),
     );
@@ -186,7 +186,8 @@ class ReceiptEditor {
         sent: sentQuantities.get(JSON.stringify([item, lot])),
       }))
       .filter(({ quantity }) => quantity > 0);
-    if (lines.length === 0) throw new InputError(formatMessage("waybills:nothingArrivedIfNothingWill"));
+    if (lines.length === 0)
+      throw new InputError(formatMessage("waybills:nothingHasArrivedIfNothingWillPressCloseAsShort"));
     return {
       ...this.#operation,
       lines,
@@ -206,9 +207,9 @@ async function checkReceipt(receipt, ownSites) {
   const shipment = { ...receipt, waybill: receipt.paperNumber };
   const addedLines = receipt.lines.filter((/** @type {any} */ { expected }) => expected === 0);
   return joinQuestions(
-    isOtherSite && formatMessage("waybills:goodsWillAddedWhich", { to: isolateName(receipt.to) }),
+    isOtherSite && formatMessage("waybills:goodsWillBeAddedTo", { to: isolateName(receipt.to) }),
     excessLine &&
-      formatMessage("waybills:farMoreThanWere", {
+      formatMessage("waybills:isFarMoreThanThatWereSent", {
         quantity: excessLine.quantity,
         item: describeItem(excessLine),
         expected: excessLine.expected,

@@ -14,7 +14,7 @@ import {
 import { showPageFailure } from "./header.js";
 /** @import {FleetMember, Status} from "./api.js" */
 /** @import {PageRenderer} from "./pages.js" */
-import { formatMessage, formatNumber } from "./i18n.js";
+import { direction, formatMessage, formatNumber } from "./i18n.js";
 import { isPlausibleName } from "./names.js";
 import { describeAge, describeFirstOf, describeMessage, describeProduct, isolateName } from "./text.js";
 
@@ -29,7 +29,7 @@ const COLUMNS = {
   adjusted: formatMessage("reports:adjusted"),
   closing: formatMessage("reports:closing"),
   usable: formatMessage("reports:usableNow"),
-  days_of_cover: formatMessage("reports:daysCover"),
+  days_of_cover: formatMessage("reports:daysOfCover"),
 };
 
 /** Returns the local midnight `dayOffset` days after `date`, or "" for no date. @param {string} date @param {number} dayOffset */
@@ -46,9 +46,9 @@ function describeMissingWork(writers) {
     .map(({ name, seconds_since_contact: seconds }) =>
       seconds === null
         ? isolateName(name)
-        : formatMessage("reports:lastContact", { name: isolateName(name), age: describeAge(seconds) }),
+        : formatMessage("reports:nameLastContactAge", { name: isolateName(name), age: describeAge(seconds) }),
     );
-  return formatMessage("reports:workTheseDevicesMay", { names: describeFirstOf(names, writers.length) });
+  return formatMessage("reports:workOfTheseDevicesMayBeMissing", { names: describeFirstOf(names, writers.length) });
 }
 
 /**
@@ -60,7 +60,7 @@ function describeMissingWork(writers) {
 export function renderMissingWork(writers, status) {
   const isConnectedDevice = status.quorum && !status.roles.includes("confirmer");
   const named = writers.filter(({ roles, merge }) => !isConnectedDevice || merge || !roles.includes("confirmer"));
-  const hint = formatMessage("reports:ifHubOutContact");
+  const hint = formatMessage("reports:ifHubIsOutOfContact");
   return [
     ...(named.length > 0 ? [createElement("p", { className: "remark" }, describeMissingWork(named))] : []),
     ...(named.length < writers.length ? [createElement("p", {}, createElement("small", {}, hint))] : []),
@@ -72,7 +72,9 @@ function translateChart(svg) {
   const chart = new DOMParser().parseFromString(svg, "image/svg+xml");
   for (const label of chart.querySelectorAll("text")) {
     const [, name, dayCount] = /^(?:(.*): )?(\d+)$/s.exec(label.textContent?.trim() ?? "") ?? [];
-    if (dayCount) label.textContent = `${name ? `${isolateName(name)}: ` : ""}${formatNumber(Number(dayCount))}`;
+    const text = `${name ? `${isolateName(name)}: ` : ""}${formatNumber(Number(dayCount))}`;
+    // An image does not inherit the direction of the page.
+    if (dayCount) label.textContent = direction === "rtl" ? `\u2067${text}\u2069` : text;
     else if (label.textContent?.trim()) label.textContent = COLUMNS.days_of_cover;
   }
   return new XMLSerializer().serializeToString(chart);
@@ -81,25 +83,27 @@ function translateChart(svg) {
 /** The cursor is the index of the page's first item. @type {PageRenderer} */
 export async function renderReport({ site, after, limit }, status) {
   const showText = (/** @type {string} */ text) => ({ elements: [createElement("p", {}, text)], next: null });
-  if (site === "") return showText(formatMessage("reports:enterSiteAboveSee"));
+  if (site === "") return showText(formatMessage("reports:enterSiteAboveToSeeItsReport"));
   const { first_day: firstDay, last_day: lastDay } = readForm(getElement("filter"));
   const query = { site, from: formatMidnight(firstDay, 0), to: formatMidnight(lastDay, 1) };
-  if (firstDay && lastDay && firstDay > lastDay) return showText(formatMessage("reports:firstDayAfterLast"));
+  if (firstDay && lastDay && firstDay > lastDay) return showText(formatMessage("reports:firstDayIsAfterLastDay"));
   let report;
   try {
     report = await getJson("/v1/reports/site", query);
   } catch (error) {
     if (!(error instanceof ApiError && error.code === "pruned")) throw error;
     return showText(
-      formatMessage("reports:reportNeedsLinkHub", { cause: describeMessage(error.message.split(";")[0], error.code) }),
+      formatMessage("reports:thisReportNeedsLinkToHub", {
+        cause: describeMessage(error.message.split(";")[0], error.code),
+      }),
     );
   }
   if (report.items.length === 0 && !(await isPlausibleName("site", site))) {
     const entry = (await getAllItems("/v1/sites")).find(({ name }) => name?.toLowerCase() === site.toLowerCase());
     return showText(
       entry
-        ? formatMessage("reports:enterCodeWhich", { name: isolateName(entry.name), site: isolateName(entry.site) })
-        : formatMessage("reports:deviceKnowsNoSite", { site: isolateName(site) }),
+        ? formatMessage("reports:enterCodeOfName", { name: isolateName(entry.name), site: isolateName(entry.site) })
+        : formatMessage("reports:thisDeviceKnowsNoSiteNamed", { site: isolateName(site) }),
     );
   }
   const [start, writers] = [Number(after), report.unsynchronized_writers];
@@ -124,14 +128,14 @@ export async function renderReport({ site, after, limit }, status) {
     ).catch(showPageFailure);
   const remarks = [
     report.open_conflict_count > 0 &&
-      formatMessage("reports:figuresOmitGoodsOpen", { openConflictCount: report.open_conflict_count }),
-    report.length > report.confirmed_length && formatMessage("reports:figuresMayIncludeTentative"),
+      formatMessage("reports:figuresOmitGoodsOfOpenConflicts", { openConflictCount: report.open_conflict_count }),
+    report.length > report.confirmed_length && formatMessage("reports:figuresMayIncludeTentativeEntries"),
   ].filter(Boolean);
   const chart =
     report.chart &&
     createElement("img", {
       src: `data:image/svg+xml,${encodeURIComponent(translateChart(report.chart))}`,
-      alt: formatMessage("reports:daysCoverItemsRun"),
+      alt: formatMessage("reports:daysOfCoverOfItemsThatRun"),
     });
   const elements = [
     createActions(
@@ -139,14 +143,14 @@ export async function renderReport({ site, after, limit }, status) {
       createElement(
         "small",
         {},
-        firstDay ? "" : `${formatMessage("reports:periodDays")} `,
-        formatMessage("reports:closingStockEndLast"),
+        firstDay ? "" : `${formatMessage("reports:periodIs30Days")} `,
+        formatMessage("reports:closingIsStockAtEndOfLast"),
       ),
     ),
     ...renderMissingWork(writers, status),
     createElement("p", { className: "remark", hidden: remarks.length === 0 }, remarks.join(" ")),
     ...(chart ? [chart] : []),
-    Object.assign(createTable(headings, rows, formatMessage("reports:siteHadNoStock")), {
+    Object.assign(createTable(headings, rows, formatMessage("reports:thisSiteHadNoStockInPeriod")), {
       className: "report",
     }),
   ];

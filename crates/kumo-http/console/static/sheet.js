@@ -42,7 +42,7 @@ function foldText(text) {
 export async function checkScannedQuantities(lines) {
   for (const line of lines) {
     if (await isBarcode(line.quantity))
-      throw new InputError(formatMessage("forms:quantityItemBarcodeItem", { item: describeItem(line) }));
+      throw new InputError(formatMessage("forms:quantityOfItemIsItemBarcode", { item: describeItem(line) }));
   }
 }
 
@@ -88,14 +88,14 @@ export class QuantitySheet {
   readQuantities() {
     const pendingItem = readForm(this.element).new_item?.trim();
     if (pendingItem)
-      throw new InputError(formatMessage("forms:notAddedPressAdd", { pendingItem: isolateName(pendingItem) }));
+      throw new InputError(formatMessage("forms:pendingItemIsNotAdded", { pendingItem: isolateName(pendingItem) }));
     return this.lines
       .filter(({ text }) => text !== "")
       .map((line) => {
         const quantity = parseQuantity(line.text);
         if (!Number.isSafeInteger(quantity))
           throw new InputError(
-            formatMessage("forms:notWholeNumber", { text: isolateName(line.text), item: describeItem(line) }),
+            formatMessage("forms:forIsNotWholeNumber", { text: isolateName(line.text), item: describeItem(line) }),
           );
         return { ...line, quantity };
       });
@@ -121,7 +121,7 @@ export class QuantitySheet {
       this.lines.length > 0 && this.#body.childElementCount === 0
         ? ` ${formatMessage("forms:noLineMatchesSearch")}`
         : "";
-    this.#summary.textContent = formatMessage("forms:linesQuantity", {
+    this.#summary.textContent = formatMessage("forms:filledCountOfLineCountLines", {
       filledCount,
       lineCount: this.lines.length,
       remark,
@@ -139,7 +139,7 @@ export class QuantitySheet {
       remark.textContent =
         line.text &&
         (Number.isNaN(difference)
-          ? describeSeparator(line.text) || formatMessage("forms:notWholeNumberClause")
+          ? describeSeparator(line.text) || formatMessage("forms:notWholeNumber")
           : this.#options.describeDifference(difference));
     };
     /** The states of `line` since its field got the focus. A scanner's keystrokes must not change the time of a figure. */
@@ -202,7 +202,7 @@ export class QuantitySheet {
 
   #createLineForm() {
     const labels = [
-      { ...ITEM_FIELD, name: "new_item", label: formatMessage("forms:itemNotListed"), isOptional: true },
+      { ...ITEM_FIELD, name: "new_item", label: formatMessage("forms:itemThatIsNotListed"), isOptional: true },
       { ...LOT_FIELD, name: "new_lot" },
     ].map(createField);
     const [itemInput, lotInput] = labels.map((label) => /** @type {HTMLInputElement} */ (label.control));
@@ -210,7 +210,7 @@ export class QuantitySheet {
     const addLine = async () => {
       const [item, lot] = [await resolveItem(itemInput.value.trim()), lotInput.value.trim()];
       if (!this.lines.some((line) => line.item === item) && !(item && (await isPlausibleName("item", item))))
-        throw new InputError(formatMessage("forms:deviceKnowsNoItem", { item: isolateName(item) }));
+        throw new InputError(formatMessage("forms:thisDeviceKnowsNoItemNamed", { item: isolateName(item) }));
       const line = this.lines.find((other) => other.item === item && isSameName(other.lot, lot)) ?? {
         item,
         lot,

@@ -39,8 +39,8 @@ const MAX_DELIVERY_BUTTON_COUNT = 3;
 /** @param {string} shipment */
 function openWaybill(shipment) {
   return openListDialog(
-    formatMessage("waybills:giveWaybillDriver"),
-    formatMessage("waybills:waybillNotAvailable"),
+    formatMessage("waybills:giveThisWaybillToDriver"),
+    formatMessage("waybills:waybillIsNotAvailable"),
     async (container, signal) => {
       const { html, codes } = await getJson("/v1/waybill", { shipment }, signal);
       const { page, printButton } = createPrintout(html, signal);
@@ -51,7 +51,12 @@ function openWaybill(shipment) {
         value: codes.join(" "),
         onfocus: () => codeInput.select(),
       });
-      const codeLabel = createElement("label", {}, formatMessage("waybills:withoutPrinterSendText"), codeInput);
+      const codeLabel = createElement(
+        "label",
+        {},
+        formatMessage("waybills:withoutPrinterSendThisTextInMessage"),
+        codeInput,
+      );
       container.append(createElement("div", { className: "fields" }, printButton, codeLabel), page);
     },
   );
@@ -60,8 +65,8 @@ function openWaybill(shipment) {
 /** The sheet has the stock of the form's source, with each item's lots in the order of their expiry. @param {HTMLFormElement} form */
 function createDispatchEditor(form) {
   const sheet = new QuantitySheet({
-    headings: [formatMessage("common:hand"), formatMessage("waybills:send")],
-    describeDifference: (difference) => (difference > 0 ? formatMessage("waybills:moreThanHand") : ""),
+    headings: [formatMessage("common:onHand"), formatMessage("waybills:send")],
+    describeDifference: (difference) => (difference > 0 ? formatMessage("waybills:moreThanOnHand") : ""),
   });
   const sourceInput = /** @type {HTMLInputElement} */ (form.elements.namedItem("from"));
   const alert = createElement("p", { role: "alert" });
@@ -79,14 +84,14 @@ function createDispatchEditor(form) {
   };
   const showStock = async () => {
     alert.textContent = await loadStock().catch((error) =>
-      formatMessage("waybills:stockNotAvailable", { cause: describeFailure(error) }),
+      formatMessage("waybills:stockIsNotAvailable", { cause: describeFailure(error) }),
     );
   };
   sourceInput.onchange = showStock;
   showStock();
   const readValues = () => {
     const lines = sheet.readQuantities().filter(({ quantity }) => quantity > 0);
-    if (lines.length === 0) throw new InputError(formatMessage("common:noLineQuantity"));
+    if (lines.length === 0) throw new InputError(formatMessage("common:noLineHasQuantity"));
     return { lines: lines.map(({ item, lot, quantity }) => ({ item, lot, quantity })) };
   };
   return { elements: [alert, sheet.element], readValues };
@@ -100,7 +105,7 @@ function createSendButton(ownSites) {
       title: formatMessage("waybills:sendWaybill"),
       fields: [
         { ...SITE_FIELD, name: "from", label: formatMessage("common:fromSite") },
-        { name: "to", label: formatMessage("common:siteLabel"), nameKind: "site" },
+        { name: "to", label: formatMessage("common:toSite"), nameKind: "site" },
         { name: "waybill", label: formatMessage("waybills:waybillNumber"), isOptional: true },
         NOTE_FIELD,
         TIME_FIELD,
@@ -169,10 +174,10 @@ function createShipmentActions(row, strayNames, replacementButtons, ownSites) {
     ...replacementButtons,
     ...strayNames.map((receipt) =>
       createOperationButton(
-        formatMessage("common:matchWith", { receipt: isolateName(receipt) }),
+        formatMessage("common:matchWithReceipt", { receipt: isolateName(receipt) }),
         { type: "shipment.join", shipment, receipt },
         {
-          title: formatMessage("waybills:matchReceiptWithWaybillWhich", {
+          title: formatMessage("waybills:matchReceiptWithWaybill", {
             receipt: isolateName(receipt),
             waybill: isolateName(row.waybill ?? shipment),
             lines: describeLines(row.lines),
@@ -215,7 +220,7 @@ export async function renderShipments(query, status) {
         " ",
         createRowBadge(row),
         strayNames.length + replacementButtons.length > 0
-          ? createWarning(formatMessage("waybills:mayReceivedAlready"))
+          ? createWarning(formatMessage("waybills:mayBeReceivedAlready"))
           : "",
       ),
       row.latest ? createShipmentActions(row.latest, strayNames, replacementButtons, ownSites) : "",
@@ -233,19 +238,21 @@ export async function renderShipments(query, status) {
       createSendButton(ownSites),
       createReceiveButton(formatMessage("common:receiveWaybill"), ownSites),
       ...(query.site ? [query.site] : ownSites.slice(0, MAX_DELIVERY_BUTTON_COUNT)).map((site) =>
-        createButton(formatMessage("waybills:deliveriesSite", { site: isolateName(site) }), () => openDeliveries(site)),
+        createButton(formatMessage("waybills:deliveriesOfSite", { site: isolateName(site) }), () =>
+          openDeliveries(site),
+        ),
       ),
     ),
     createTable(
       [formatMessage("common:waybill"), formatMessage("waybills:route"), formatMessage("common:inTransit"), ""],
       tableRows,
-      formatMessage("waybills:noShipmentTransitMatches"),
+      formatMessage("waybills:noShipmentInTransitMatches"),
     ),
   ];
   if (receiptRows.length > 0) {
     elements.push(
-      createElement("h2", {}, formatMessage("waybills:receivedButNotRecorded")),
-      createElement("p", {}, formatMessage("waybills:senderEntryMayNot")),
+      createElement("h2", {}, formatMessage("waybills:receivedButNotRecordedAsSent")),
+      createElement("p", {}, formatMessage("waybills:senderEntryMayNotHaveArrivedYet")),
       createTable(
         [formatMessage("common:waybill"), formatMessage("waybills:route"), formatMessage("common:expected")],
         receiptRows,

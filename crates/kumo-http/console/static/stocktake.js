@@ -33,13 +33,13 @@ function renderVariances(draft) {
     key: [line.item, line.lot],
     cells: [
       addDetail(describeItem(line), describeProduct(line)),
-      addDetail(formatNumber(line.ledger), line.has_moved ? formatMessage("stocktake:laterMovementsKept") : ""),
+      addDetail(formatNumber(line.ledger), line.has_moved ? formatMessage("stocktake:laterMovementsAreKept") : ""),
       formatNumber(line.counted),
       createElement("strong", {}, describeChange(line.variance)),
     ],
   }));
   const varianceCount = lines.filter(({ variance }) => variance !== 0).length;
-  const summary = formatMessage("stocktake:countedLotsWithVariance", {
+  const summary = formatMessage("stocktake:countedLots", {
     count: draft.lines.length,
     varianceCount,
     uncountedRowCount: draft.uncounted_row_count,
@@ -50,7 +50,9 @@ function renderVariances(draft) {
       "p",
       {},
       summary,
-      lines.length > rows.length ? ` ${formatMessage("stocktake:largestVariancesFollow", { count: rows.length })}` : "",
+      lines.length > rows.length
+        ? ` ${formatMessage("stocktake:countLargestVariancesFollow", { count: rows.length })}`
+        : "",
     ),
     createTable(
       [
@@ -60,7 +62,7 @@ function renderVariances(draft) {
         formatMessage("stocktake:variance"),
       ],
       rows,
-      draft.lines.length > 0 ? formatMessage("stocktake:noFigureTheseLots") : "",
+      draft.lines.length > 0 ? formatMessage("stocktake:noFigureOfTheseLotsDiffers") : "",
     ),
   ];
 }
@@ -68,11 +70,11 @@ function renderVariances(draft) {
 /** Each count is its own entry, so that a concurrent count of one lot rejects no other. @param {StocktakeDraft} draft @param {FigureSet} [figureSet] @param {() => void} [onSaved] */
 function openReview(draft, figureSet, onSaved) {
   const readValues = () => {
-    if (draft.operations.length === 0) throw new InputError(formatMessage("stocktake:noCountLeftSave"));
+    if (draft.operations.length === 0) throw new InputError(formatMessage("stocktake:noCountIsLeftToSave"));
     return {};
   };
   openWriteDialog({
-    title: formatMessage("stocktake:reviewStocktake", { site: isolateName(draft.site) }),
+    title: formatMessage("stocktake:reviewStocktakeOfSite", { site: isolateName(draft.site) }),
     fields: [NOTE_FIELD],
     createEditor: () => ({ elements: renderVariances(draft), readValues }),
     buildRequest: (values) => ({
@@ -88,7 +90,7 @@ function openReview(draft, figureSet, onSaved) {
 /** @param {QuantitySheet} sheet */
 function formatCounts(sheet) {
   const lines = sheet.readQuantities();
-  if (lines.length === 0) throw new InputError(formatMessage("common:noLineQuantity"));
+  if (lines.length === 0) throw new InputError(formatMessage("common:noLineHasQuantity"));
   return JSON.stringify(
     lines.map(({ item, lot, quantity, stamp, countedAt }) => ({
       item,
@@ -101,10 +103,10 @@ function formatCounts(sheet) {
 }
 
 /** @param {string} site */
-function openSheet(site) {
+export function openSheet(site) {
   return openListDialog(
-    formatMessage("stocktake:stocktakeSite", { site: isolateName(site) }),
-    formatMessage("stocktake:sheetNotAvailable"),
+    formatMessage("stocktake:stocktakeOfSite", { site: isolateName(site) }),
+    formatMessage("stocktake:sheetIsNotAvailable"),
     async (container, signal) => {
       const { items } = await getJson("/v1/stocktake-sheet", { site }, signal);
       const sheet = new QuantitySheet({
@@ -141,7 +143,7 @@ function openSheet(site) {
             await checkScannedQuantities(sheet.readQuantities());
             openReview(await postDraft("stocktake", counts, { site }), figureSet, closeSheet);
           } catch (error) {
-            alert.textContent = formatMessage("stocktake:reviewNotAvailable", { cause: describeFailure(error) });
+            alert.textContent = formatMessage("stocktake:reviewIsNotAvailable", { cause: describeFailure(error) });
           }
           reviewButton.disabled = false;
         },
@@ -149,7 +151,7 @@ function openSheet(site) {
       );
       const discardButton = createButton(
         formatMessage("stocktake:discardFigures"),
-        () => confirm(formatMessage("stocktake:discardEveryFigureSheet")) && discardSheet(),
+        () => confirm(formatMessage("stocktake:discardEveryFigureOnThisSheet")) && discardSheet(),
       );
       const [startTime] = storedLines.map(({ countedAt }) => countedAt).sort();
       if (startTime)
@@ -157,7 +159,7 @@ function openSheet(site) {
           createElement(
             "p",
             { className: "remark" },
-            formatMessage("stocktake:continuesUnsavedStocktake", { time: describeTime(startTime) }),
+            formatMessage("stocktake:thisContinuesUnsavedStocktakeOfTime", { time: describeTime(startTime) }),
           ),
         );
       container.append(
@@ -169,7 +171,7 @@ function openSheet(site) {
 }
 
 function openStocktakeFile() {
-  const hint = formatMessage("stocktake:selectFilledSheetOr");
+  const hint = formatMessage("stocktake:selectFilledSheetOrAnyCsv");
   return openFileDialog(formatMessage("stocktake:uploadStocktake"), hint, "stocktake", (draft, closeDialog) => {
     closeDialog();
     openReview(draft);
@@ -182,16 +184,19 @@ export async function renderStocktake({ site }) {
   const uploadButton = createButton(formatMessage("stocktake:uploadFilledSheet"), openStocktakeFile);
   if (!isKnownName("site", site)) {
     return {
-      elements: [createElement("p", {}, formatMessage("stocktake:enterSiteAboveCount")), createActions(uploadButton)],
+      elements: [
+        createElement("p", {}, formatMessage("stocktake:enterSiteAboveToCountIt")),
+        createActions(uploadButton),
+      ],
       next: null,
     };
   }
   const downloadSheet = () =>
     downloadFile("/v1/stocktake-sheet", { site, csv: "true" }, `stocktake ${site}.csv`).catch(showPageFailure);
   const elements = [
-    createElement("p", {}, formatMessage("stocktake:openOrDownloadSheet", { site: isolateName(site) })),
+    createElement("p", {}, formatMessage("stocktake:openOrDownloadSheetOfJustBefore", { site: isolateName(site) })),
     createActions(
-      createButton(formatMessage("stocktake:countScreen"), () => openSheet(site), "primary"),
+      createButton(formatMessage("stocktake:countOnThisScreen"), () => openSheet(site), "primary"),
       createButton(formatMessage("stocktake:downloadSheet"), downloadSheet),
       uploadButton,
     ),

@@ -4,6 +4,7 @@
 import { ApiError } from "./api.js";
 import { formatEarliestUtcDate, formatUtcDate } from "./clock.js";
 import {
+  DETAIL_SEPARATOR,
   formatDate,
   formatList,
   formatMessage,
@@ -34,7 +35,7 @@ export function describeReason(reason, operation = {}, message = reason) {
     return fallback;
   if (/the code .*(; compare it with the waybill|has probably been received)/.test(englishText)) return fallback;
   if (reason === "not_found" && type === "shipment.receive" && /has been received or cancelled with/.test(englishText))
-    return formatMessage("operations:waybillAlreadyAcceptedOr");
+    return formatMessage("operations:thisWaybillIsAlreadyAcceptedOrCancelled");
   // Only the node's message names the line.
   if (
     (operation.lines || operation.entries || ["entry.reverse", "entry.amend", "lot.set"].includes(type)) &&
@@ -44,22 +45,23 @@ export function describeReason(reason, operation = {}, message = reason) {
   if (type === "batch") {
     // The node does not report which operation of a batch it rejected.
     const texts = operation.operations.map((/** @type {Operation} */ part) => describeReason(reason, part, message));
-    return [...new Set(texts)].reduce((first, second) => formatMessage("operations:orFirst", { first, second }));
+    return [...new Set(texts)].reduce((first, second) => formatMessage("operations:firstOrSecond", { first, second }));
   }
-  if (reason === "already_exists" && type === "lot.set") return formatMessage("operations:lotAnotherExpiryDate");
+  if (reason === "already_exists" && type === "lot.set") return formatMessage("operations:lotHasAnotherExpiryDate");
   if (reason === "insufficient_stock" && type === "stock.count")
-    return formatMessage("operations:balanceWouldBelowReserved");
+    return formatMessage("operations:balanceWouldBeBelowReservedQuantity");
   if (reason === "insufficient_stock" && operation.reservation && type !== "stock.reserve")
-    return formatMessage("operations:thereNotEnoughLeft");
+    return formatMessage("operations:thereIsNotEnoughLeftOfReservation");
   if (reason === "not_found" && type === "handoff.accept" && operation.from)
     return operation.observed_to
-      ? formatMessage("operations:waybillAlreadyAcceptedOrCancelled")
-      : formatMessage("operations:waybillAlreadyAccepted");
+      ? formatMessage("operations:thisWaybillIsAlreadyAcceptedOrCancelledOrItsOffer")
+      : formatMessage("operations:thisWaybillIsAlreadyAccepted");
   if (reason === "not_owner" && / is protected, .* its quantity is in doubt/.test(englishText))
-    return formatMessage("operations:itemProtectedQuantityDoubt");
+    return formatMessage("operations:itemIsProtected");
   // Only the node's message says who has the goods, or whom the protection waits for.
   if (/ (is|has become) protected, and /.test(englishText)) return fallback;
-  if (reason === "not_owner" && type === "stock.reserve") return formatMessage("operations:itemProtectedSoOnly");
+  if (reason === "not_owner" && type === "stock.reserve")
+    return formatMessage("operations:itemIsProtectedSoOnlySiteEscrowOwnerCanReserve");
   // Rules version 1 gives `malformed` for an `instance` that the view no longer has.
   const key = `reasons:${reason === "malformed" ? "not_found" : reason}`;
   return hasMessage(key) ? formatMessage(key) : fallback;
@@ -74,32 +76,32 @@ export function joinQuestions(...questions) {
 function describeShareRequest(names) {
   const sites = [...new Set(names)].map(isolateName);
   return sites.length > 0
-    ? formatMessage("operations:requestShares", { sites: formatList(sites) })
+    ? formatMessage("operations:requestSharesAtSites", { sites: formatList(sites) })
     : formatMessage("operations:requestNoFurtherShares");
 }
 
 /** @param {{item?: string, lot?: string, [field: string]: unknown}} row */
 export function describeItem({ item, lot }) {
   return lot
-    ? formatMessage("operations:lotItem", { item: isolateName(item), lot: isolateName(lot) })
+    ? formatMessage("operations:itemLot", { item: isolateName(item), lot: isolateName(lot) })
     : isolateName(item);
 }
 
 /** What the catalogue and the lot add to a row. @param {{item: string, name?: string | null, unit?: string | null, expires_on?: string | null, held?: boolean}} row */
 export function describeProduct({ item, name, unit, expires_on: expiresOn, held }) {
   const expiry = expiresOn && describeExpiry(expiresOn);
-  return [name !== item && name, unit, expiry, held && formatMessage("operations:hold")]
+  return [name !== item && name, unit, expiry, held && formatMessage("operations:onHold")]
     .flatMap((text) => (text ? isolateName(text) : []))
-    .join(" · ");
+    .join(DETAIL_SEPARATOR);
 }
 
 /** @param {string} expiresOn */
 function describeExpiry(expiresOn) {
   const date = formatDate(expiresOn);
-  if (expiresOn < formatEarliestUtcDate()) return formatMessage("operations:expiredDate", { date });
+  if (expiresOn < formatEarliestUtcDate()) return formatMessage("operations:expiredOnDate", { date });
   return expiresOn < formatUtcDate()
-    ? formatMessage("operations:mayExpired", { date })
-    : formatMessage("operations:expiresDate", { date });
+    ? formatMessage("operations:mayHaveExpiredOnDate", { date })
+    : formatMessage("operations:expiresOnDate", { date });
 }
 
 /** @param {number} change */
@@ -118,17 +120,17 @@ export function describeFailure(error) {
 /** @param {string} operator */
 export function describeOperator(operator) {
   const [clerk, supervisor] = operator.split(APPROVAL_SEPARATOR).map((name) => isolateName(name));
-  return supervisor ? formatMessage("operations:approvedBy", { clerk, supervisor }) : clerk;
+  return supervisor ? formatMessage("operations:clerkApprovedBySupervisor", { clerk, supervisor }) : clerk;
 }
 
 /** The notes and operators of an operation, or of a stock card's line. @param {Record<string, any>} source @returns {string} */
 export function describeNotes({ note, operator, override_escrow: overridesEscrow, operations = [] }) {
   const texts = [
     note && isolateName(note),
-    operator && formatMessage("operations:operatorOperator", { operator: describeOperator(operator) }),
+    operator && formatMessage("operations:operator", { operator: describeOperator(operator) }),
     overridesEscrow && formatMessage("operations:overridesDeviceShare"),
   ];
-  return [...new Set([...texts, ...operations.map(describeNotes)].filter(Boolean))].join(" · ");
+  return [...new Set([...texts, ...operations.map(describeNotes)].filter(Boolean))].join(DETAIL_SEPARATOR);
 }
 
 /** @param {{item?: string, lot?: string, quantity?: number, [field: string]: unknown}} line */
@@ -140,7 +142,7 @@ export function describeGoods(line) {
 export function describeFirstOf(texts, totalCount) {
   const list = formatList(texts);
   return totalCount > texts.length
-    ? formatMessage("operations:moreList", { list, otherCount: totalCount - texts.length })
+    ? formatMessage("operations:listAndOtherCountMore", { list, otherCount: totalCount - texts.length })
     : list;
 }
 
@@ -151,7 +153,7 @@ export function describeLines(lines = []) {
 
 /** @param {string} from @param {string} to */
 export function describeRoute(from, to) {
-  return formatMessage("common:fromToTo", { from: isolateName(from), to: isolateName(to) });
+  return formatMessage("common:fromTo", { from: isolateName(from), to: isolateName(to) });
 }
 
 /** @param {string[]} texts */
@@ -174,37 +176,39 @@ function describeEscrow(operation) {
   const member = isolateName(operation.member ?? "");
   return {
     "escrow.request": describeShareRequest([operation.own_site ?? [], operation.sites ?? []].flat()),
-    "escrow.acknowledge": formatMessage("operations:acknowledgeProtection", { item: describeItem(operation) }),
-    "escrow.loss": formatMessage("operations:requestRecountEarlierProtected"),
-    "escrow.recount": formatMessage("operations:requestRecount", { goods }),
+    "escrow.acknowledge": formatMessage("operations:acknowledgeProtectionOfItem", { item: describeItem(operation) }),
+    "escrow.loss": formatMessage("operations:requestRecountOfEarlierProtectedDeliveries"),
+    "escrow.recount": formatMessage("operations:requestRecountOfGoods", { goods }),
     "escrow.divide": formatMessage("operations:divideGoods", {
       goods,
       shares: describeShares(({ quantity, holder }) =>
         formatMessage("operations:quantityForHolder", { quantity, holder }),
       ),
     }),
-    "escrow.grant": formatMessage("operations:passShare", {
+    "escrow.grant": formatMessage("operations:passOnShareOfGoods", {
       goods,
       shares: describeShares(({ quantity, holder }) =>
         formatMessage("operations:quantityToHolder", { quantity, holder }),
       ),
     }),
-    "escrow.return": formatMessage("operations:returnFromShare", {
+    "escrow.return": formatMessage("operations:returnQuantityGoodsFromShareOfHolder", {
       quantity: operation.quantity,
       goods,
       holder: isolateName(operation.holder ?? ""),
     }),
     "escrow.demand":
       operation.quantity > 0
-        ? formatMessage("operations:askQuantity", { quantity: operation.quantity, goods })
-        : formatMessage("operations:stopAsking", { goods }),
+        ? formatMessage("operations:askForQuantityGoods", { quantity: operation.quantity, goods })
+        : formatMessage("operations:stopAskingForGoods", { goods }),
     "escrow.offer":
       operation.deadline_ms > 0
-        ? formatMessage("operations:offerShare", { goods, member })
-        : formatMessage("operations:stopOfferingShare", { goods, member }),
-    "escrow.accept": formatMessage("operations:acceptShares", {
+        ? formatMessage("operations:offerShareOfGoodsToMember", { goods, member })
+        : formatMessage("operations:stopOfferingShareOfTo", { goods, member }),
+    "escrow.accept": formatMessage("operations:acceptSharesOfGoods", {
       goods,
-      shares: describeShares(({ quantity, holder }) => formatMessage("operations:fromQuantity", { quantity, holder })),
+      shares: describeShares(({ quantity, holder }) =>
+        formatMessage("operations:quantityFromHolder", { quantity, holder }),
+      ),
     }),
   };
 }
@@ -216,35 +220,37 @@ function describePolicies(operation) {
     : formatMessage("operations:everySite");
   return {
     "item.set": operation.protected
-      ? formatMessage("operations:setItemCatalogueProtected", { item: describeItem(operation) })
-      : formatMessage("operations:setItemCatalogue", { item: describeItem(operation) }),
+      ? formatMessage("operations:setItemInCatalogueProtected", { item: describeItem(operation) })
+      : formatMessage("operations:setItemInCatalogue", { item: describeItem(operation) }),
     "site.set": formatMessage("operations:setSite", { site: isolateName(operation.site ?? "") }),
-    "escrow.transfer": formatMessage("operations:passProtectedStock", { owner: isolateName(operation.owner ?? "") }),
-    "lot.set": formatMessage("operations:setExpiry", {
+    "escrow.transfer": formatMessage("operations:passProtectedStockToOwner", {
+      owner: isolateName(operation.owner ?? ""),
+    }),
+    "lot.set": formatMessage("operations:setExpiryOfItemToDate", {
       item: describeItem(operation),
       date: formatDate(operation.expires_on),
     }),
-    "lot.hold": formatMessage("operations:holdAs", {
+    "lot.hold": formatMessage("operations:holdItemAsHold", {
       item: describeItem(operation),
       hold: isolateName(operation.hold),
     }),
     "lot.release": formatMessage("operations:releaseHold", { hold: isolateName(operation.hold) }),
-    "member.set_sites": formatMessage("operations:allowMember", {
+    "member.set_sites": formatMessage("operations:allowMemberAtSites", {
       member: isolateName(operation.member),
       sites: sites || formatMessage("operations:noSite"),
     }),
-    "stock.reconcile": formatMessage("operations:reconcileCountsWithConcurrent"),
+    "stock.reconcile": formatMessage("operations:reconcileCountsWithConcurrentMovements"),
     "clock.verify": formatMessage("operations:verifyDeviceClock"),
     ...describeEscrow(operation),
     // These automatic entries lack the usual effect of their type.
     ...(operation.note?.startsWith("automatic acknowledgement of the protection") && {
-      "item.set": formatMessage("operations:acknowledgeProtection", { item: describeItem(operation) }),
+      "item.set": formatMessage("operations:acknowledgeProtectionOfItem", { item: describeItem(operation) }),
     }),
     ...(operation.note?.startsWith("automatic request for the shares") && {
       "member.set_sites": describeShareRequest(operation.sites ?? []),
     }),
     ...(operation.note?.startsWith("automatic notice") && {
-      "escrow.transfer": formatMessage("operations:requestRecountEarlierProtected"),
+      "escrow.transfer": formatMessage("operations:requestRecountOfEarlierProtectedDeliveries"),
     }),
   };
 }
@@ -266,12 +272,10 @@ export function describeOperation(source, subjects = {}) {
   const [site, from, to] = [operation.site, operation.from, operation.to].map((name) => isolateName(name ?? ""));
   const goods = describeGoods(operation);
   const taskName = GENERATED_NAME_PATTERN.test(operation.task)
-    ? formatMessage("operations:whoseTitleDeviceLacks")
+    ? formatMessage("operations:whoseTitleThisDeviceLacks")
     : isolateName(operation.task);
   const task =
-    operation.title === undefined
-      ? taskName
-      : formatMessage("common:titleTitle", { title: isolateName(operation.title) });
+    operation.title === undefined ? taskName : formatMessage("common:title", { title: isolateName(operation.title) });
   // A subject's `quantity` is what was reserved at first.
   const remainingQuantity = subject?.type === "stock.reserve" ? subject.remaining_quantity : operation.quantity;
   const remainder =
@@ -289,10 +293,15 @@ export function describeOperation(source, subjects = {}) {
       : "";
   const handoff = operation.item
     ? from
-      ? formatMessage("operations:fromGoods", { goods, from, to, waybill })
-      : formatMessage("operations:ofGoodsToTo", { goods, to, waybill })
+      ? formatMessage("operations:ofGoodsFromToWaybill", { goods, from, to, waybill })
+      : formatMessage("operations:ofGoodsToWaybill", { goods, to, waybill })
     : isolateName(operation.handoff);
-  const shipment = formatMessage("operations:fromLines", { lines: describeLines(operation.lines), from, to, waybill });
+  const shipment = formatMessage("operations:linesFromToWaybill", {
+    lines: describeLines(operation.lines),
+    from,
+    to,
+    waybill,
+  });
   const isClosure =
     type === "shipment.receive" &&
     site === to &&
@@ -300,32 +309,32 @@ export function describeOperation(source, subjects = {}) {
   /** @type {Record<string, string>} */
   const descriptions = {
     ...describePolicies(operation),
-    "stock.receive": formatMessage("operations:receiveGoods", { goods, site }),
-    "stock.issue": formatMessage("operations:issueGoods", { goods, site }),
-    "stock.move": formatMessage("operations:moveFrom", { goods, from, to }),
-    "stock.reserve": formatMessage("operations:reserveGoods", { goods, site }),
-    "stock.adjust": formatMessage("operations:adjustBy", {
+    "stock.receive": formatMessage("operations:receiveGoodsAtSite", { goods, site }),
+    "stock.issue": formatMessage("operations:issueGoodsAtSite", { goods, site }),
+    "stock.move": formatMessage("operations:moveGoodsFromTo", { goods, from, to }),
+    "stock.reserve": formatMessage("operations:reserveGoodsAtSite", { goods, site }),
+    "stock.adjust": formatMessage("operations:adjustItemAtSiteByDelta", {
       item: describeItem(operation),
       site,
       delta: operation.delta,
     }),
-    "stock.count": formatMessage("operations:countCounted", {
+    "stock.count": formatMessage("operations:countCountedItemAtSite", {
       counted: operation.counted,
       item: describeItem(operation),
       site,
     }),
     "stock.release": formatMessage("operations:releaseReservation", { reservation }),
-    "task.create": formatMessage("operations:createTask", { task, site }),
+    "task.create": formatMessage("operations:createTaskAtSite", { task, site }),
     "task.claim": formatMessage("operations:claimTask", { task }),
     "task.release": formatMessage("operations:releaseTask", { task }),
     "task.complete": formatMessage("operations:completeTask", { task }),
-    "task.handoff": formatMessage("operations:passTask", { task, to }),
-    "handoff.offer": formatMessage("operations:sendFrom", { goods, from, to, waybill }),
+    "task.handoff": formatMessage("operations:passTaskTo", { task, to }),
+    "handoff.offer": formatMessage("operations:sendGoodsFromToWaybill", { goods, from, to, waybill }),
     "handoff.accept": formatMessage("operations:acceptHandoff", { handoff }),
     "handoff.cancel": formatMessage("operations:cancelHandoff", { handoff }),
     "shipment.dispatch": formatMessage("operations:sendShipment", { shipment }),
     "shipment.receive": isClosure
-      ? formatMessage("operations:closeAsShortFrom", {
+      ? formatMessage("operations:closeAsShort", {
           lines: describeLines(
             operation.lines.map((/** @type {any} */ line) => ({ ...line, quantity: line.expected })),
           ),
@@ -336,28 +345,38 @@ export function describeOperation(source, subjects = {}) {
       : site === to
         ? formatMessage("operations:receiveShipment", { shipment })
         : formatMessage("operations:returnShipment", { shipment }),
-    "shipment.join": formatMessage("operations:matchReceiptWithShipment", {
+    "shipment.join": formatMessage("operations:matchReceiptWithItsShipment", {
       receipt: isolateName(operation.receipt),
       waybill,
     }),
-    "loss.acknowledge": formatMessage("operations:acknowledgeLoss", { goods, site }),
-    "conflict.resolve": formatMessage("operations:closeConflictWithoutChange", { target }),
-    "conflict.correct": formatMessage("operations:recordMovementConflict", { target }),
-    "entry.reverse": formatMessage("operations:reverseEntry", { target }),
+    "loss.acknowledge": formatMessage("operations:acknowledgeLossOfGoodsAtSite", { goods, site }),
+    "conflict.resolve": formatMessage("operations:closeConflictWithoutChangeTarget", { target }),
+    "conflict.correct": formatMessage("operations:recordMovementOfConflictTarget", { target }),
+    "entry.reverse": formatMessage("operations:reverseEntryTarget", { target }),
     "entry.amend":
       operation.quantity === undefined
-        ? formatMessage("operations:amendReceiptExpect", {
+        ? formatMessage("operations:amendReceiptToExpectExpectedItem", {
             expected: operation.expected,
             item: describeItem(operation),
           })
-        : formatMessage("operations:amendLine", { goods, target }),
-    "order.create": formatMessage("operations:orderFrom", { lines: describeLines(operation.lines), from, site }),
-    "order.approve": formatMessage("operations:approveOrder", { order: isolateName(operation.order ?? ""), site }),
-    "order.close": formatMessage("operations:closeOrder", { order: isolateName(operation.order ?? ""), site }),
+        : formatMessage("operations:amendLineToGoodsTarget", { goods, target }),
+    "order.create": formatMessage("operations:orderLinesFromForSite", {
+      lines: describeLines(operation.lines),
+      from,
+      site,
+    }),
+    "order.approve": formatMessage("operations:approveOrderOfSite", {
+      order: isolateName(operation.order ?? ""),
+      site,
+    }),
+    "order.close": formatMessage("operations:closeOrderOfSite", {
+      order: isolateName(operation.order ?? ""),
+      site,
+    }),
     "kv.put": formatMessage("operations:setKey", { key: isolateName(operation.key) }),
     "kv.patch": formatMessage("operations:changeKey", { key: isolateName(operation.key) }),
     "kv.delete": formatMessage("operations:deleteKey", { key: isolateName(operation.key) }),
-    "kv.transact": formatMessage("operations:changeKeysTransaction"),
+    "kv.transact": formatMessage("operations:changeKeysInTransaction"),
   };
   if (type === "batch")
     return joinClauses(operation.operations.map((/** @type {Operation} */ part) => describeOperation(part, subjects)));

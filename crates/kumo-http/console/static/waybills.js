@@ -103,7 +103,7 @@ export function canReplaceReceipt(receipt, handoff) {
 /** @param {Handoff} row */
 function describeShipment(row) {
   const [waybill, from, to] = [row.waybill ?? row.handoff, row.from, row.to].map((name) => isolateName(name));
-  return formatMessage("waybills:waybillWithFrom", {
+  return formatMessage("waybills:waybillWithQuantityItem", {
     waybill,
     quantity: row.quantity,
     item: describeItem(row),
@@ -125,7 +125,7 @@ export async function checkEarlyReceipts(handoffs, printedLines = handoffs) {
     (row) => !isEarlierPart(row) && handoffs.some((handoff) => isStrayReceipt(row, handoff)),
   );
   if (!receipt) return undefined;
-  return formatMessage("waybills:alreadyAcceptedIfThese", { shipment: describeShipment(receipt) });
+  return formatMessage("waybills:shipmentIsAlreadyAccepted", { shipment: describeShipment(receipt) });
 }
 
 /** Returns a question if `receipt` resembles an open handoff, and would close none. @param {Handoff} receipt */
@@ -141,7 +141,7 @@ export async function checkOpenHandoffs(receipt) {
     (row) => getBaseName(row) === getBaseName(receipt) && countDifferences(row, receipt) === 0,
   );
   if (handoffs.length === 0 || hasMatch) return undefined;
-  return formatMessage("waybills:listIfTheseSame", { shipment: describeShipment(handoffs[0]) });
+  return formatMessage("waybills:shipmentIsInList", { shipment: describeShipment(handoffs[0]) });
 }
 
 /** Returns no lines if the node lacks the card. @param {string} site @param {string} item @param {AbortSignal} [signal] @returns {Promise<CardLine[]>} */
@@ -209,7 +209,7 @@ export async function checkEarlierReceipts(receipt) {
       hasSameNumber(row, receipt) ||
       (isUnnumbered && (line.change === quantity || foldText(line.lot) === foldText(lot)))
     )
-      return formatMessage("waybills:wasReceivedIfThese", {
+      return formatMessage("waybills:shipmentWasReceivedOnTime", {
         shipment: describeShipment(row),
         time: describeTime(line.time),
       });
@@ -236,7 +236,7 @@ export async function checkWaybillNumber({ from, waybill }, name) {
   );
   return (
     other &&
-    formatMessage("waybills:alreadyNumberWaybillWith", {
+    formatMessage("waybills:isAlreadyNumberOfWaybillToWith", {
       waybill: isolateName(other.waybill ?? other.shipment),
       to: isolateName(other.to),
       lines: describeLines(other.lines),

@@ -1,6 +1,7 @@
 // The dialog that writes an operation.
 
 import { ApiError, generateName, generateShipmentCode } from "./api.js";
+import { askApproval, needsApproval, sendWithApproval } from "./approvals.js";
 import {
   createKey,
   discardAttempt,
@@ -19,7 +20,7 @@ import { getNodeTime, measureElapsedMs, readClocks } from "./clock.js";
 import { findCountQuestion, isUndatedMovement, listOperations, MAX_UNDATED_AGE_MS } from "./counts.js";
 import { createActions, createButton, createDialog, createElement, getElement } from "./dom.js";
 import { createField, EXPIRY_FIELD, InputError, readFields, TIME_FIELD } from "./fields.js";
-/** @import {Operation} from "./api.js" */
+/** @import {Approval, Operation} from "./api.js" */
 /** @import {Attempt, WriteKey, WriteRequest} from "./attempts.js" */
 /** @import {ClockReading} from "./clock.js" */
 /** @import {Field} from "./fields.js" */
@@ -80,7 +81,9 @@ function checkQuantities(body) {
     .flatMap((operation) => operation.lines ?? operation)
     .map(({ quantity, counted, delta }) => quantity ?? counted ?? delta)
     .find((figure) => resemblesBarcode(figure));
-  return quantity && formatMessage("forms:quantityLooksLikeBarcode", { quantity: Math.abs(quantity) });
+  return (
+    quantity && formatMessage("forms:quantityLooksLikeBarcode", { quantity: isolateName(String(Math.abs(quantity))) })
+  );
 }
 
 export let refreshPage = async () => false;
@@ -94,20 +97,23 @@ export function setWriteListener(listener) {
 async function retryAttempt(attempt) {
   try {
     await refreshCurrentNode();
-    if ((await requireSignIn()) && isOfCurrentNode(attempt)) await sendAttempt({ ...attempt, dialogId: "" });
+    if ((await requireSignIn()) && isOfCurrentNode(attempt))
+      await sendWithApproval(describeAttempt(attempt), (approval) =>
+        sendAttempt({ ...attempt, dialogId: "" }, [], approval),
+      );
   } catch (error) {
     if (error instanceof SupersededError) {
       addResult(formatMessage("common:notSaved", { write: describeAttempt(attempt) }));
     } else if (isRefusal(error) && isFinalRefusal(error)) {
       addResult(
-        formatMessage("forms:notSaved", {
+        formatMessage("forms:notSavedWriteCause", {
           write: describeAttempt(attempt),
           cause: describeReason(error.code, attempt.body, error.message),
         }),
       );
     } else if (isRefusal(error)) {
       addResult(
-        formatMessage("forms:retryRefused", {
+        formatMessage("forms:retryOfWriteIsRefused", {
           write: describeAttempt(attempt),
           cause: describeMessage(error.message, error.code),
         }),
@@ -121,10 +127,10 @@ async function retryAttempt(attempt) {
 /** @param {Attempt} attempt */
 function describeAttemptOfOtherNode(attempt) {
   if (attempt.node?.public_key === getCurrentNode()?.public_key)
-    return formatMessage("forms:resultUnknownAnotherPerson", { write: describeAttempt(attempt) });
-  return formatMessage("forms:resultUnknownWasSent", {
+    return formatMessage("forms:resultUnknownAnotherPersonEnteredIt", { write: describeAttempt(attempt) });
+  return formatMessage("forms:resultUnknownItWasSentToAnotherDevice", {
     write: describeAttempt(attempt),
-    name: isolateName(attempt.node?.name ?? "") || formatMessage("forms:whichNoName"),
+    name: isolateName(attempt.node?.name ?? "") || formatMessage("forms:whichHasNoName"),
   });
 }
 
@@ -147,7 +153,7 @@ export function showAttempts() {
     const lines = (getCurrentNode() ? listAttempts() : []).map((attempt) =>
       isOfCurrentNode(attempt)
         ? createLine(
-            formatMessage("forms:resultUnknownRetryDoes", { write: describeAttempt(attempt) }),
+            formatMessage("forms:resultUnknown", { write: describeAttempt(attempt) }),
             formatMessage("forms:retry"),
             () => retryAttempt(attempt),
           )
@@ -189,6 +195,10 @@ class WriteDialog {
   /** Whether the user takes protected stock beyond this device's share. */
   #overridesEscrow = false;
   #isAdditional = false;
+  /** A supervisor's approval of the present values. @type {Approval | undefined} */
+  #approval;
+  /** The refusal that asks for it. @type {unknown} */
+  #approvalCause;
   /** @type {InputTimes} */
   #inputTimes = { openedAt: readClocks() };
   /** When the present values were first submitted, if that Save could not send them after an earlier attempt. @type {ClockReading | undefined} */
@@ -236,6 +246,7 @@ class WriteDialog {
       this.#skipsPrecheck = false;
       this.#overridesEscrow = false;
       this.#isAdditional = false;
+      this.#approval = undefined;
       this.#beforeCount = undefined;
       this.#disabledDefaultButton.remove();
       // A question is about the previous values.
@@ -260,7 +271,7 @@ class WriteDialog {
     if (event.target instanceof HTMLInputElement && event.type === "cancel") return;
     if (!hasInput || this.#cancelButton.disabled || this.#attempts.length > 0) return;
     event.preventDefault();
-    if (!this.#alert.hasChildNodes()) this.#alert.append(formatMessage("forms:pressCancelDiscardForm"));
+    if (!this.#alert.hasChildNodes()) this.#alert.append(formatMessage("forms:pressCancelToDiscardThisForm"));
   }
 
   /** @param {(Node | string)[]} message */
@@ -315,7 +326,7 @@ class WriteDialog {
       attempt = this.#buildAttempt(values, key);
       setUnsentWrite(this.#id);
       removeResults(this.#unsentMessage);
-      await sendAttempt(attempt, [...this.#attempts, ...this.#inheritedAttempts]);
+      await sendAttempt(attempt, [...this.#attempts, ...this.#inheritedAttempts], this.#approval);
       if (repeatedAttempt?.key !== attempt.key) removeSavedOnceResult(attempt);
       else if (this.#write.fields.length > 0 && !this.#isDismissed) return this.#offerSecondWrite(attempt);
     } catch (error) {
@@ -353,7 +364,7 @@ class WriteDialog {
       typeof value === "number" ? formatNumber(value) : isolateName(String(value)),
     );
     const subject = this.#write.title + (texts.length > 0 ? ` (${formatList(texts)})` : "");
-    this.#unsentMessage = formatMessage("forms:notSavedDialogWas", { subject });
+    this.#unsentMessage = formatMessage("forms:notSavedItsDialogWasClosedBeforeWriteWasSent", { subject });
     this.#isChecking = true;
     if (this.#attempts.length === 0) setUnsentWrite(this.#id, this.#unsentMessage);
   }
@@ -362,7 +373,7 @@ class WriteDialog {
   async #completeValues(values) {
     const key = JSON.stringify(Object.assign(values, this.#editor?.readValues()));
     if (await isBarcode(values.quantity ?? values.counted))
-      throw new InputError(formatMessage("forms:quantityItemBarcode"));
+      throw new InputError(formatMessage("forms:quantityIsItemBarcode"));
     await checkScannedQuantities(values.lines ?? []);
     // An interrupted attempt may have changed the view, and a retry must have its body.
     const otherAttempts = [...this.#inheritedAttempts, ...listAttempts(), ...listLateAttempts()];
@@ -409,14 +420,27 @@ class WriteDialog {
     };
   }
 
+  /** The form keeps its values while the supervisor enters a PIN. @param {unknown} refusal @param {Attempt} attempt */
+  #createApprovalButton(refusal, attempt) {
+    // A wrong PIN is not sent again, and does not say what needs the approval.
+    if (!this.#approval) this.#approvalCause = refusal;
+    this.#approval = undefined;
+    const saveWithApproval = async () => {
+      this.#approval = await askApproval(describeAttempt(attempt), this.#approvalCause);
+      if (this.#approval) this.#form.requestSubmit();
+    };
+    return createActions(createButton(formatMessage("people:askSupervisor"), saveWithApproval, "primary"));
+  }
+
   /** What really happened can be recorded although the ledger disagrees. @param {unknown} error @param {Attempt} [attempt] */
   #createOverride(error, attempt) {
+    if (attempt && needsApproval(error)) return this.#createApprovalButton(error, attempt);
     if (attempt && isRefusal(error) && error.message.includes("`additional`") && !this.#isAdditional) {
       const saveAsAdditional = () => {
         this.#isAdditional = true;
         this.#form.requestSubmit();
       };
-      return createActions(createButton(formatMessage("forms:theseFurtherGoodsRecord"), saveAsAdditional));
+      return createActions(createButton(formatMessage("forms:theseAreFurtherGoods"), saveAsAdditional));
     }
     if (!(attempt && isRefusal(error) && OVERRIDABLE_REASONS.includes(error.code))) return "";
     const operations = listOperations(attempt.body);
@@ -429,7 +453,7 @@ class WriteDialog {
         this.#overridesEscrow = true;
         this.#form.requestSubmit();
       };
-      return createActions(createButton(formatMessage("forms:takeAnywayAnotherDevice"), exceedShare));
+      return createActions(createButton(formatMessage("forms:takeItAnyway"), exceedShare));
     }
     const isCount = operations[0].type === "stock.count" && (attempt.node?.rules_version ?? 0) >= 5;
     if (!isCount && !operations.some(({ type, completed }) => completed || type === "entry.amend")) return "";
@@ -439,7 +463,7 @@ class WriteDialog {
     };
     return createActions(
       createButton(
-        isCount ? formatMessage("forms:countRightRecord") : formatMessage("forms:goodsAlreadyLeftRecord"),
+        isCount ? formatMessage("forms:countIsRight") : formatMessage("forms:goodsHaveAlreadyLeft"),
         saveAnyway,
       ),
     );
@@ -459,6 +483,7 @@ class WriteDialog {
     this.#attempts = [];
     this.#unsentAt = undefined;
     this.#inheritedAttempts = [];
+    this.#approval = undefined;
     if (savedAttempt) removeLateAttempt(savedAttempt);
     this.#form.prepend(this.#disabledDefaultButton);
     this.#form.querySelector("input")?.focus();
@@ -476,7 +501,7 @@ class WriteDialog {
   async #offerSecondWrite(attempt) {
     this.#startSecondWrite(attempt);
     this.#setLabels(formatMessage("forms:saveSecondOne"), formatMessage("common:close"), this.#cancelButton);
-    this.showDialog(formatMessage("forms:equalsInterruptedWriteSo", { write: describeAttempt(attempt) }));
+    this.showDialog(formatMessage("forms:thisEqualsInterruptedWrite", { write: describeAttempt(attempt) }));
     await refreshPage();
   }
 
@@ -493,7 +518,7 @@ class WriteDialog {
   #checkRoute(values) {
     const { from, to } = this.#write.buildRequest(values, "").body;
     if (from === undefined || from.normalize() !== to?.normalize()) return true;
-    this.showDialog(formatMessage("forms:notSavedBothSource", { from: isolateName(from) }));
+    this.showDialog(formatMessage("forms:notSavedIsBothSourceAndDestination", { from: isolateName(from) }));
     return false;
   }
 
@@ -559,7 +584,9 @@ class WriteDialog {
         createChoice(formatMessage("forms:useName", { name: describeSuggestion(nameKind, choice) }), choice),
       );
       const isRefused = await hasCatalogue(nameKind);
-      const advice = isRefused ? formatMessage("forms:onlyAdminCanAdd") : formatMessage("forms:nameCorrect");
+      const advice = isRefused
+        ? formatMessage("forms:onlyAdminCanAddOneToCatalogue")
+        : formatMessage("forms:isNameCorrect");
       this.showDialog(
         createElement("p", {}, formatMessage(`forms:unknown.${nameKind}`, { name: isolateName(value), advice })),
         createActions(...choices, isRefused ? "" : createChoice(formatMessage(`forms:new.${nameKind}`), value)),
@@ -578,23 +605,23 @@ class WriteDialog {
       refreshPage();
       const saved = error.savedAttempt;
       if (saved?.dialogId === this.#id) {
-        return formatMessage("forms:earlierAttemptWasSaved", { write: describeAttempt(saved) });
+        return formatMessage("forms:earlierAttemptWasSavedInstead", { write: describeAttempt(saved) });
       }
       this.#startSecondWrite(saved);
-      const result = doubt?.message ?? formatMessage("forms:oneNotSavedIf");
+      const result = doubt?.message ?? formatMessage("forms:thisOneIsNotSaved");
       return saved
-        ? formatMessage("forms:anotherWriteWasSaved", { write: describeAttempt(saved), result })
-        : formatMessage("forms:anotherWriteWasSavedResult", { result });
+        ? formatMessage("forms:anotherWriteWasSavedWriteResult", { write: describeAttempt(saved), result })
+        : formatMessage("forms:anotherWriteWasSaved", { result });
     }
     if (doubt && error instanceof ApiError) {
       this.#attempts.unshift(doubt.firstAttempt);
-      return formatMessage("forms:retryRefusedCause", {
+      return formatMessage("forms:retryIsRefused", {
         cause: describeReason(error.code, attempt?.body, error.message),
         message: doubt.message,
       });
     }
     if (isRefusal(error) && (this.#attempts.length === 0 || (attempt && isFinalRefusal(error)))) {
-      return formatMessage("forms:notSavedCause", { cause: describeReason(error.code, attempt?.body, error.message) });
+      return formatMessage("forms:notSaved", { cause: describeReason(error.code, attempt?.body, error.message) });
     }
     if (attempt) this.#attempts.push(attempt);
     else if (this.#attempts.length > 0) this.#unsentAt ??= readClocks();
@@ -602,8 +629,8 @@ class WriteDialog {
       error instanceof ApiError
         ? formatMessage("forms:nodeReports", { cause: describeMessage(error.message, error.code) })
         : formatMessage("forms:nodeDidNotAnswer");
-    if (this.#attempts.length === 0) return formatMessage("forms:writeNotSaved", { cause });
-    return formatMessage("forms:writeMayOrMay", { cause });
+    if (this.#attempts.length === 0) return formatMessage("forms:writeIsNotSaved", { cause });
+    return formatMessage("forms:writeMayOrMayNotBeSaved", { cause });
   }
 }
 
@@ -630,7 +657,7 @@ export function createWriteButton(label, write, className = "") {
   const startWrite = (/** @type {Event} */ { currentTarget: button }) => {
     const dialog = new WriteDialog(write);
     if (write.fields.length > 0) dialog.showDialog();
-    else if (button && isDisplaced(button)) dialog.showDialog(formatMessage("forms:listJustChangedCheck"));
+    else if (button && isDisplaced(button)) dialog.showDialog(formatMessage("forms:listHasJustChanged"));
     else dialog.submitForm();
   };
   return createButton(label, startWrite, className);

@@ -9,6 +9,7 @@ import {
   findButton,
   findRow,
   hub,
+  openLink,
   openTab,
   page,
   RULES_VERSION,
@@ -40,7 +41,7 @@ test("asks for the token, reports a wrong one, and takes it from the link", asyn
     await findButton(page, "Sign in").tap();
     await page.getByRole("alert").filter({ hasText: "token is wrong" }).waitFor();
   }
-  await page.goto(device.runCommand(["console"]).url);
+  await openLink(device.runCommand(["console"]).url);
   await findRow("Blankets", "320 confirmed").waitFor();
   assert.ok(!page.url().includes("token"));
 });
@@ -94,7 +95,7 @@ test("works offline, and marks what is tentative or guaranteed", async () => {
   await findRow("Tarpaulin", "0 tentative", "1 confirmed").waitFor();
   await page.getByText(/Last reached a hub.*3 unconfirmed writes/).waitFor();
   await page.getByText("confirmation is waiting").waitFor();
-  await saveScreenshot("console", true);
+  await saveScreenshot("offline stock", true);
 });
 
 test("fits a tablet held upright", async () => {

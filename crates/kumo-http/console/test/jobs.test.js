@@ -293,6 +293,7 @@ test("an admin recalls a lot and protects an item, which offline devices then re
       .items.some((/** @type {any} */ { holder }) => holder === device.name),
   );
   await mergeWork();
+  device.runCommand(["account", "add", "supervisor-1", "--scope", "supervisor"], "0815");
   await switchConsole(device);
   await findRow("M34", "on hold").waitFor();
   await findButton(findRow("M20", "This device's share"), "Issue").tap();
@@ -301,6 +302,9 @@ test("an admin recalls a lot and protects an item, which offline devices then re
   await page.getByText(/this member's share lacks \d+; .* holds \d+/).waitFor();
   await saveScreenshot("protected");
   await page.getByRole("button", { name: "Take it anyway" }).tap();
+  await tapInDialog("Ask a supervisor");
+  await fillDialog({ PIN: "0815" });
+  await tapInDialog("Approve");
   await waitForWrite("Issue 40 × M20");
 });
 

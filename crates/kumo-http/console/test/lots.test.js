@@ -35,7 +35,7 @@ test("a clerk receives a lot with its expiry date, and cannot change that date",
     for (const [name, value] of Object.entries({ item: "oil", lot: "A", quantity: "5", expires_on: date }))
       await page.locator(`dialog [name=${name}]`).fill(value);
     await findButton(page, "Save").tap();
-    await findRow("lot A", "Expires on 2099-01-31").waitFor();
+    await findRow("lot A", "Expires on 31 Jan 2099").waitFor();
   }
   await page.getByText(/Not saved: .*another expiry date/).waitFor();
   assert.deepEqual(device.listStock(), ["truck-1/oil: 1", "truck-1/oil: 5"]);

@@ -1,5 +1,6 @@
 // Reads the translation files.
 
+import assert from "node:assert/strict";
 import { readdirSync, readFileSync } from "node:fs";
 import { basename, join } from "node:path";
 import { fileURLToPath } from "node:url";
@@ -22,4 +23,11 @@ export function readMessages(language) {
       ),
     ),
   );
+}
+
+/** Returns a function that looks up the messages of `language`. */
+export function createTranslator(language = "en") {
+  const messages = readMessages(language);
+  /** @param {string} key @returns {string} */
+  return (key) => messages.get(key) ?? assert.fail(`${language} has no message ${key}`);
 }

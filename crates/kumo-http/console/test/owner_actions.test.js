@@ -11,6 +11,7 @@ import {
   findRow,
   hub,
   openConsole,
+  openLink,
   openTab,
   page,
   RULES_VERSION,
@@ -41,7 +42,7 @@ for (const usesLink of [true, false]) {
     await fillAndSave(page, "Require a PIN in this browser", {});
     await page.getByText("This browser now needs a PIN").waitFor();
     await page.goto("about:blank");
-    await page.goto(url);
+    await openLink(url);
     const stockButton = findButton(page, "Receive stock");
     await stockButton.or(page.getByText("This token is wrong")).waitFor();
     assert.ok(await stockButton.isVisible(), "the browser has lost its shared token");

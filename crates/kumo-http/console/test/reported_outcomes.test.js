@@ -11,6 +11,7 @@ import {
   findRow,
   hub,
   openConsole,
+  openLink,
   openTab,
   page,
   RULES_VERSION,
@@ -119,7 +120,7 @@ for (const closesPage of [true, false]) {
     }
     await page.goto("about:blank");
     device.child?.kill("SIGCONT");
-    await page.goto(consoleUrl);
+    await openLink(consoleUrl);
     await findRow("rice").waitFor();
     assert.ok(device.listStock().includes("north/oil: 1"));
     assert.match(await page.locator("#attempts").innerText(), /Issue/);

@@ -18,6 +18,7 @@ import {
   findRow,
   hub,
   openConsole,
+  openLink,
   page,
   saveScreenshot,
   startFixture,
@@ -60,7 +61,7 @@ test("a write is not retried on another member at the same address", async () =>
   hub.apiAddress = device.apiAddress;
   await hub.start();
   // Only the fragment changes, so the dialog stays open.
-  await page.goto(hub.runCommand(["console"]).url);
+  await openLink(hub.runCommand(["console"]).url);
   await saveAgain();
   await waitForAlert("sent to another device");
   await page.reload();

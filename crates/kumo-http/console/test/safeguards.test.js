@@ -106,7 +106,7 @@ test("a receipt does not change the expiry date of its lot", NEWEST_RULES_ONLY, 
   }))
     await page.locator(`dialog [name=${name}]`).fill(value);
   await findButton(page.locator("dialog"), "Save").tap();
-  await waitForAlert("expires on 2039-01-31");
+  await waitForAlert("expires on 31 Jan 2039");
 });
 
 test("a move and a dispatch take a time, which is not in the future", NEWEST_RULES_ONLY, async () => {

@@ -120,7 +120,8 @@ let consoleNodes = [];
 /** @type {TestNode[]} */
 const addedHubs = [];
 
-export async function startFixture() {
+/** @param {unknown} [options] May have the browser's `locale`. A hook passes its test context. */
+export async function startFixture(options) {
   root = mkdtempSync(join(tmpdir(), "kumo-console-"));
   // Test files run concurrently, each in its own process.
   const subnet = `127.${200 + ((process.pid >> 8) % 50)}.${process.pid % 256}`;
@@ -138,7 +139,7 @@ export async function startFixture() {
   hub.runCommand(["status", "--wait"]);
   hub.runCommand(["member", "add", publicKey, "--name", device.name, "--role", "writer"]);
   await device.start("--peer", hub.listenAddress);
-  await startBrowser();
+  await startBrowser(Object(options).locale);
 }
 
 /** Starts `kumo cluster` with three hubs and two camps of one device each, and returns the second camp's device. @param {string[]} options */
@@ -198,10 +199,10 @@ async function restrictShortTimeouts() {
   }, MAX_SHORT_TIMEOUT_MS);
 }
 
-async function startBrowser() {
+async function startBrowser(locale = "en-GB") {
   const executablePath = process.env.CHROMIUM_BINARY ?? execFileSync("which", ["chromium"]).toString().trim();
   browser = await chromium.launch({ executablePath });
-  page = await browser.newPage({ viewport: { width: 1024, height: 768 }, hasTouch: true, locale: "en-GB" });
+  page = await browser.newPage({ viewport: { width: 1024, height: 768 }, hasTouch: true, locale });
   if (process.env.CONSOLE_DIRECTORY) {
     await page
       .context()
@@ -277,18 +278,25 @@ export function waitForConvergence(...otherNodes) {
   });
 }
 
+/** Opens a link of `kumo console`, and goes from the home screen to the Stock page. @param {string} url */
+export async function openLink(url) {
+  await page.goto(url);
+  await page.waitForURL(({ hash }) => !hash.startsWith("#token"));
+  await page.evaluate(() => location.replace("#stock"));
+}
+
 /** Confirms `operations`, and then signs in to the device's console. @param {object[]} operations */
 export async function openConsole(operations) {
   hub.writeConfirmed(operations);
   await waitForConvergence();
-  await page.goto(device.runCommand(["console"]).url);
+  await openLink(device.runCommand(["console"]).url);
   await findButton(page, "Receive stock").waitFor();
 }
 
 /** Signs in to the console of `node`. @param {TestNode} node */
 export async function switchConsole(node) {
   consoleNodes.push(node);
-  await page.goto(node.runCommand(["console"]).url);
+  await openLink(node.runCommand(["console"]).url);
 }
 
 /** Writes on each node while the other is down, and merges. The hub's are ordered first. @param {object[]} hubOperations @param {object[]} deviceOperations */

@@ -122,6 +122,7 @@ test("a stocktake keeps the figures of another tab", NEWEST_RULES_ONLY, async ()
     page.waitForEvent("popup"),
     page.evaluate((url) => void window.open(url), device.runCommand(["console"]).url),
   ]);
+  await otherTab.getByRole("link", { name: "All pages" }).tap();
   await openSheet(otherTab);
   await openSheet();
   await otherTab.getByLabel("Counted: oil").fill("70");
