@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 use bytes::Bytes;
-use kumo_chain::{ChainState, LogUpdate};
+use kumo_chain::{ChainState, Checkpoint, LogUpdate};
 use kumo_log::pack;
 use kumo_store::{HistoryRecord, StoreError};
 use kumo_sync::{
@@ -54,6 +54,8 @@ const CONGESTED_LAG_RATIO: u64 = 4;
 const MAX_PACK_ENTRY_RATE: f64 = 16_000.0;
 /// After a congestion, large checkpoints are coded until none has followed for this long.
 const CONGESTION_DURATION: Duration = Duration::from_secs(2);
+/// A checkpoint with the reconciles of a merge is coded from this size on.
+const MIN_CODED_RECONCILE_BYTES: u64 = 4 << 10;
 /// A subscriber that awaits this many confirmed entries gets partial packs, unless it lacks as many others.
 const MIN_UPLOADER_ENTRIES: u64 = 1024;
 /// For how long a subscriber gets packs after it has asked for them. Each request multiplies that by 4, because
@@ -73,6 +75,8 @@ pub(crate) struct CheckpointSupply {
     /// The index of the first checkpoint for which coding has not been decided.
     next_index: u64,
     congested_until: Duration,
+    /// Until when further reconciles continue the coded stream of the last ones.
+    reconcile_stream_end: Duration,
     rate_excess: RateExcess,
     paused_links: PausedLinks,
     /// The last period in which each of these subscribers gets no coded checkpoints.
@@ -271,19 +275,33 @@ impl CheckpointSupply {
         };
         let now = context.env.now();
         (self.pacer).record_growth(now, growth, chain.confirmers().majority());
-        let is_hub_log = |update: &LogUpdate| {
-            let state = chain.logs().get(&update.log);
-            state.is_some_and(|state| context.storage.is_confirmer(&state.header.writer))
-        };
         let is_urgent = |index| {
             history.read_header(index).is_ok_and(|(header, _)| {
-                header.has_effects()
-                    || (self.pacer.is_reconciling(now) && header.logs.iter().any(is_hub_log))
+                header.has_effects() || self.has_reconcile(context, &header)
             })
         };
         if !self.pacer.is_merging(now) && indexes.into_iter().any(is_urgent) {
             self.urgent_count = size.0;
         }
+    }
+
+    /// Whether `checkpoint` has a confirmer's entries that may belong to a merge.
+    fn has_reconcile(&self, context: &Context, checkpoint: &Checkpoint) -> bool {
+        let is_hub_log = |update: &LogUpdate| {
+            let state = context.storage.chain().logs().get(&update.log);
+            state.is_some_and(|state| context.storage.is_confirmer(&state.header.writer))
+        };
+        self.pacer.is_reconciling(context.env.now()) && checkpoint.logs.iter().any(is_hub_log)
+    }
+
+    /// Whether the checkpoint `index` has the reconciles of a merge. They are few entries, but take seconds as packs on
+    /// a satellite link, and the stock is final only after them.
+    fn has_large_reconcile(&self, context: &Context, index: u64) -> bool {
+        let history = context.storage.history();
+        self.pacer.is_reconciling(context.env.now())
+            && history.estimate_byte_count(index..index + 1) >= MIN_CODED_RECONCILE_BYTES
+            && (history.read_header(index))
+                .is_ok_and(|(header, _)| self.has_reconcile(context, &header))
     }
 
     fn select_delivery(
@@ -463,7 +481,22 @@ impl CheckpointSupply {
         let confirmed_length = context.storage.chain().confirmed_length();
         let excess_count = (self.rate_excess).record_length(now, confirmed_length, 2 * min_lag);
         let pending_count = excess_count + graph.counts().held;
-        if self.is_congested(
+        let mut reconcile_indexes = Vec::from_iter(
+            (first_index..count).filter(|index| self.has_large_reconcile(context, *index)),
+        );
+        if !reconcile_indexes.is_empty()
+            && !(self.iter_slow_subscribers(&context.peers))
+                .any(|(_, peer)| peer.estimate.is_slower_than_codecs())
+        {
+            reconcile_indexes.clear();
+        }
+        if !reconcile_indexes.is_empty() {
+            // The uploader has been outside the stream, and joins only a new one.
+            if now >= std::mem::replace(&mut self.reconcile_stream_end, now + CONGESTION_DURATION) {
+                self.fanout.restart_stream();
+            }
+            self.congested_until = now + CONGESTION_DURATION;
+        } else if self.is_congested(
             context,
             subscriptions,
             min_lag.saturating_sub(pending_count),
@@ -489,7 +522,9 @@ impl CheckpointSupply {
             let length = record.checkpoint.confirmed_length;
             let entry_count =
                 length.saturating_sub(std::mem::replace(&mut previous_length, length));
-            if entry_count > context.env.min_job_entries() / CODED_CHECKPOINT_DIVISOR {
+            if entry_count > context.env.min_job_entries() / CODED_CHECKPOINT_DIVISOR
+                || reconcile_indexes.contains(&index)
+            {
                 let item = CheckpointItem {
                     checkpoint: record.checkpoint,
                     pack: record.pack,

@@ -167,3 +167,21 @@ fn trucks_that_return_together_get_each_others_entries_coded() -> TestResult {
     );
     Ok(())
 }
+
+#[test]
+fn a_hubs_large_entries_after_a_merge_reach_the_uploader_coded() -> TestResult {
+    let mut cluster = create_backlogs(1, 3_000)?;
+    cluster.heal_network();
+    cluster.run_until(TIMEOUT, |cluster| sum_stock(cluster, 0, "north") == 3_000)?;
+    run_seconds(&mut cluster, 3)?;
+    let coded_count = count_events(&cluster, "coded checkpoint");
+    // As with the reconciles of a merge, the checkpoint has few entries and many bytes.
+    let operations = Vec::from_iter((0..400_u32).map(|index| {
+        let value = kumo_log::Hash::compute("value", &[&index.to_le_bytes()]);
+        format!(r#"{{"type":"kv.put","key":"k","value":"{value}"}}"#)
+    }));
+    save_operations(&mut cluster, 0, &operations)?;
+    run_seconds(&mut cluster, 3)?;
+    assert!(count_events(&cluster, "coded checkpoint") > coded_count);
+    check_merge(&mut cluster, 1, 3_000)
+}

@@ -51,6 +51,7 @@ pub struct CodedFanout {
     sent_indexes: BTreeMap<LinkId, Option<u64>>,
     /// The subscribers that have missed the start of the newest stream.
     excluded_links: BTreeSet<LinkId>,
+    is_restart_requested: bool,
     used_at: Duration,
 }
 
@@ -105,7 +106,8 @@ impl CodedFanout {
         let waiting = self.checkpoints.iter().filter(|coded| coded.item.is_some());
         if waiting.count() < MAX_WAITING_CHECKPOINTS {
             self.used_at = now;
-            let is_restarted = 4 * self.excluded_links.len() > self.sent_indexes.len()
+            let is_restarted = std::mem::take(&mut self.is_restart_requested)
+                || 4 * self.excluded_links.len() > self.sent_indexes.len()
                 || (!self.excluded_links.is_empty()
                     && (self.checkpoints.back())
                         .is_some_and(|last| last.stream_index >= MIN_RESTARTED_LENGTH));
@@ -122,6 +124,11 @@ impl CodedFanout {
                 message: None,
             });
         }
+    }
+
+    /// Makes the next added checkpoint start a new stream, which every subscriber can join.
+    pub fn restart_stream(&mut self) {
+        self.is_restart_requested = true;
     }
 
     /// The next task. Pass its result to [`Self::finish_task`].
