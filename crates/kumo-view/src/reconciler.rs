@@ -63,4 +63,7 @@ pub struct ConfirmedHistory<'a> {
 pub trait HistoryThreads {
     /// Calls `job` once on each thread, at the same time, and returns when all calls have.
     fn run_on_each(&self, job: &(dyn Fn(&ConfirmedHistory<'_>) + Sync));
+
+    /// May take `operations`, and save them while the plan continues. They precede those that the plan returns.
+    fn save_early(&self, _operations: &mut Vec<Vec<u8>>) {}
 }

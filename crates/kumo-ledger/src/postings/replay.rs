@@ -3,6 +3,7 @@
 //! A movement's postings follow from its bytes. What a count, a reconcile or a decision changes depends on the rows.
 
 use std::cell::{Cell, OnceCell};
+use std::collections::BTreeMap;
 use std::collections::hash_map::Entry;
 use std::ops::Range;
 
@@ -53,6 +54,8 @@ pub(super) struct Replay<'a> {
     listed_count_times: HashMap<u32, (Vec<i64>, usize)>,
     /// The elements of `count_times`, and the earlier counts that [`Self::has_count_at`] has read.
     known_counts: HashSet<(u32, i64)>,
+    /// The last item that [`Self::list_count_times`] has read, and the times of its other lots.
+    item_count_times: (Vec<u8>, BTreeMap<Vec<u8>, Vec<i64>>),
     /// The lines of a reconcile have ascending keys, so one reader decompresses each block once.
     item_reader: ItemReader<'a>,
 }
@@ -98,6 +101,7 @@ impl<'a> Replay<'a> {
             count_times: Vec::new(),
             listed_count_times: HashMap::default(),
             known_counts: HashSet::default(),
+            item_count_times: Default::default(),
             item_reader: index.create_item_reader(),
         }
     }
@@ -336,6 +340,11 @@ impl<'a> Replay<'a> {
         if let Some((times, _)) = self.listed_count_times.get(&row) {
             return Ok(times.contains(&time));
         }
+        if let (item_key, lots) = &self.item_count_times
+            && item_key == get_item_key(stock_key)
+        {
+            return Ok(lots.get(lot).is_some_and(|times| times.contains(&time)));
+        }
         let mut is_found = false;
         self.item_reader
             .visit_bodies_backwards(get_item_key(stock_key), |header, body| {
@@ -358,7 +367,11 @@ impl<'a> Replay<'a> {
         let (times, count) = match self.listed_count_times.entry(row) {
             Entry::Occupied(entry) => entry.into_mut(),
             Entry::Vacant(entry) => {
-                let mut lots = self.item_reader.read_count_times(get_item_key(stock_key))?;
+                let (item_key, lots) = &mut self.item_count_times;
+                if item_key != get_item_key(stock_key) {
+                    *lots = self.item_reader.read_count_times(get_item_key(stock_key))?;
+                    get_item_key(stock_key).clone_into(item_key);
+                }
                 entry.insert((lots.remove(lot).unwrap_or_default(), 0))
             }
         };

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 use std::ops::ControlFlow;
-use std::sync::OnceLock;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Mutex, OnceLock, PoisonError};
 
 use kumo_clock::WriterClock;
 use kumo_log::EntryId;
@@ -87,7 +87,7 @@ pub(super) fn plan_reconciles(
             .chunks(ITEMS_PER_JOB)
             .map(|items| (items, OnceLock::new())),
     );
-    let next_index = AtomicUsize::new(0);
+    let (next_index, encoder) = (AtomicUsize::new(0), Mutex::new(ReconcileEncoder::default()));
     let run_jobs = |history: &ConfirmedHistory<'_>| {
         let planner = RowPlanner {
             history,
@@ -96,6 +96,13 @@ pub(super) fn plan_reconciles(
         let mut reader = HistoryReader::new(history, &inputs);
         while let Some((items, result)) = jobs.get(next_index.fetch_add(1, Ordering::Relaxed)) {
             result.get_or_init(|| planner.plan_items(&mut reader, items));
+            let mut encoder = encoder.lock().unwrap_or_else(PoisonError::into_inner);
+            while let Some(Ok(plans)) = (jobs.get(encoder.job_count)).and_then(|job| job.1.get()) {
+                encoder.add_job(history, plans);
+            }
+            if let Some(threads) = history.threads {
+                threads.save_early(&mut encoder.operations);
+            }
         }
     };
     match history.threads.filter(|_| jobs.len() > 1) {
@@ -106,7 +113,9 @@ pub(super) fn plan_reconciles(
     for (_, result) in jobs {
         plans.extend(result.into_inner().expect("a thread has run each job")?);
     }
-    let mut operations = encode_reconciles(history, &plans);
+    let mut encoder = encoder.into_inner().unwrap_or_else(PoisonError::into_inner);
+    encoder.finish_operation(history);
+    let mut operations = encoder.operations;
     operations.extend(build_count_corrections(history, rows, &plans)?);
     Ok(Plan {
         operations,
@@ -295,18 +304,32 @@ impl RowPlanner<'_> {
     }
 }
 
-fn encode_reconciles(history: &ConfirmedHistory<'_>, plans: &[RowPlan]) -> Vec<Vec<u8>> {
-    let mut groups = Vec::<(usize, Vec<u8>)>::new();
-    for lines in plans.iter().filter_map(|plan| plan.lines.as_ref()) {
-        match groups.last_mut() {
-            Some((line_count, bytes)) if *line_count + lines.line_count <= MAX_LIST_LENGTH => {
-                *line_count += lines.line_count;
-                bytes.extend(&lines.bytes);
+/// Joins the lines of consecutive jobs into operations.
+#[derive(Default)]
+struct ReconcileEncoder {
+    job_count: usize,
+    operations: Vec<Vec<u8>>,
+    /// The lines of the next operation.
+    line_count: usize,
+    line_bytes: Vec<u8>,
+}
+
+impl ReconcileEncoder {
+    fn add_job(&mut self, history: &ConfirmedHistory<'_>, plans: &[RowPlan]) {
+        self.job_count += 1;
+        for lines in plans.iter().filter_map(|plan| plan.lines.as_ref()) {
+            if self.line_count + lines.line_count > MAX_LIST_LENGTH {
+                self.finish_operation(history);
             }
-            _ => groups.push((lines.line_count, lines.bytes.clone())),
+            self.line_count += lines.line_count;
+            self.line_bytes.extend(&lines.bytes);
         }
     }
-    Vec::from_iter(groups.into_iter().map(|(line_count, bytes)| {
+
+    fn finish_operation(&mut self, history: &ConfirmedHistory<'_>) {
+        let line_count @ 1.. = std::mem::take(&mut self.line_count) else {
+            return;
+        };
         let mut operation = Vec::new();
         write_integer(&mut operation, tag::STOCK_RECONCILE, 0);
         write_integer(
@@ -315,9 +338,9 @@ fn encode_reconciles(history: &ConfirmedHistory<'_>, plans: &[RowPlan]) -> Vec<V
             encode_zigzag(history.writer.periods.current()),
         );
         write_integer(&mut operation, tag::LIST_LENGTH, line_count as u64);
-        operation.extend(bytes);
-        operation
-    }))
+        operation.append(&mut self.line_bytes);
+        self.operations.push(operation);
+    }
 }
 
 fn build_count_corrections(

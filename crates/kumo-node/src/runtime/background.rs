@@ -52,7 +52,7 @@ pub(super) fn start_threads(
         run_index,
     )?;
     runtime.resources.lock().threads.push(thread);
-    let run_reconcile = move || client.run_until_stopped(run_reconcilers(&client));
+    let run_reconcile = move || _ = client.run_until_stopped(run_reconcilers(&client));
     let thread = spawn_thread(
         &runtime.shared,
         "kumo-reconcile",
@@ -90,7 +90,8 @@ impl BacklogStatus {
 }
 
 impl BackgroundClient {
-    fn run_until_stopped(&self, task: impl Future<Output = ()>) {
+    /// Runs `task` on this thread. Returns `None` if the node stops first.
+    pub fn run_until_stopped<T>(&self, task: impl Future<Output = T>) -> Option<T> {
         let runtime = tokio::runtime::Builder::new_current_thread()
             .enable_time()
             .build();
@@ -99,10 +100,10 @@ impl BackgroundClient {
             .expect("a runtime without I/O opens no file")
             .block_on(async {
                 tokio::select! {
-                    _ = run_state.wait_for(|state| *state != RunState::Running) => {}
-                    () = task => {}
+                    _ = run_state.wait_for(|state| *state != RunState::Running) => None,
+                    output = task => Some(output),
                 }
-            });
+            })
     }
 
     pub async fn fetch_backlog_status(&self) -> Result<BacklogStatus, NodeError> {

@@ -15,6 +15,7 @@ use kumo_view::{
     ConfirmedHistory, HistoryThreads, HubClocks, MIN_BACKLOG_ENTRIES, Reconciler, ViewKind,
     ViewReader, Writer,
 };
+use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
@@ -56,6 +57,45 @@ impl BackgroundClient {
         Ok(None)
     }
 
+    /// Saves the operations of `receiver` in writes of about [`WRITE_BYTES`]. Returns their number once they are confirmed.
+    async fn save_planned_operations(
+        &self,
+        mut receiver: mpsc::UnboundedReceiver<Vec<Vec<u8>>>,
+        rules_version: u32,
+    ) -> Result<usize, NodeError> {
+        let (mut last_ids, mut operation_count) = (VecDeque::new(), 0);
+        while let Some(mut operations) = receiver.recv().await {
+            operations.extend(std::iter::from_fn(|| receiver.try_recv().ok()).flatten());
+            operation_count += operations.len();
+            for operations in group_operations(operations) {
+                let is_full = last_ids.len() == MAX_UNCONFIRMED_WRITES;
+                if let Some(id) = last_ids.pop_front_if(|_| is_full) {
+                    self.wait_for_confirmation(id, rules_version).await;
+                }
+                last_ids.extend(self.save_accepted_operations(operations).await?);
+            }
+        }
+        if let Some(id) = last_ids.pop_back() {
+            self.wait_for_confirmation(id, rules_version).await;
+        }
+        Ok(operation_count)
+    }
+
+    /// Also returns once this node must no longer reconcile under `rules_version`.
+    async fn wait_for_confirmation(&self, id: EntryId, rules_version: u32) {
+        let mut changes = self.shared.changes.subscribe();
+        while (self.open_history_under(rules_version))
+            .is_some_and(|history| !is_confirmed(&history.reader, id))
+        {
+            // The loss of the leadership publishes no view.
+            let _ = timeout(POLL_INTERVAL, changes.changed()).await;
+        }
+    }
+
+    fn open_history_under(&self, rules_version: u32) -> Option<StoredHistory> {
+        (self.open_history()).filter(|history| history.writer.rules_version == rules_version)
+    }
+
     /// Returns the confirmed history if this node must reconcile. That is the job of the leader or, if the leader
     /// lacks the writer role, of every confirmer that has it, since any of them may be down.
     fn open_history(&self) -> Option<StoredHistory> {
@@ -76,6 +116,7 @@ impl BackgroundClient {
             data_directory: self.directory.data_path(),
             pending_entry_count: 0,
             delay: RANK_DELAY * rank as u32,
+            operation_sender: None,
         })
     }
 }
@@ -146,8 +187,7 @@ impl<'a> Driver<'a> {
     }
 
     fn open_history(&self) -> Option<StoredHistory> {
-        (self.client.open_history())
-            .filter(|history| history.writer.rules_version == self.rules_version)
+        self.client.open_history_under(self.rules_version)
     }
 
     fn read_time(&self) -> Duration {
@@ -180,9 +220,7 @@ impl<'a> Driver<'a> {
             }
             if is_due(due_at) {
                 (observed, due_at) = (None, None);
-                let operations = self.plan_operations(stored, now).await?;
-                if !operations.is_empty() {
-                    self.save_operations(operations).await?;
+                if self.reconcile_rows(stored, now).await? > 0 {
                     continue;
                 }
             } else {
@@ -222,12 +260,13 @@ impl<'a> Driver<'a> {
         ));
     }
 
-    /// `stored` is the history of the last observation, which was at `now`.
-    async fn plan_operations(
+    /// Plans from `stored`, the history of the last observation, which was at `now`. Another thread saves the operations
+    /// meanwhile. Returns their number once they are confirmed, so that the next observation sees their effects.
+    async fn reconcile_rows(
         &mut self,
-        stored: StoredHistory,
+        mut stored: StoredHistory,
         now: Duration,
-    ) -> Result<Vec<Vec<u8>>, Box<dyn Error>> {
+    ) -> Result<usize, Box<dyn Error>> {
         let has_recent_samples =
             (self.sampled_at).is_some_and(|time| now < time + 3 * SAMPLING_INTERVAL);
         if !(has_recent_samples && self.pacer.is_near_merge(now)) {
@@ -237,14 +276,25 @@ impl<'a> Driver<'a> {
         while self.indexer.run_step(self.client, &stored.reader) {
             tokio::task::yield_now().await;
         }
-        let indexed_at = self.read_time();
-        let operations = (self.reconciler).plan_operations(
-            &stored.borrow(),
-            &read_hub_clocks(self.client),
-            now,
-        )?;
-        let (operation_count, duration) = (operations.len(), self.read_time() - now);
-        let (preparation, pending_count) = (indexed_at - now, stored.pending_entry_count);
+        let (preparation, pending_count) = (self.read_time() - now, stored.pending_entry_count);
+        let (client, rules_version) = (self.client, self.rules_version);
+        let (sender, receiver) = mpsc::unbounded_channel();
+        stored.operation_sender = Some(sender);
+        let (duration, operation_count) = std::thread::scope(|scope| {
+            let save = || {
+                client.run_until_stopped(client.save_planned_operations(receiver, rules_version))
+            };
+            let builder = std::thread::Builder::new().name("kumo-plan".to_owned());
+            let saver = builder.spawn_scoped(scope, save)?;
+            let clocks = read_hub_clocks(client);
+            let result = (self.reconciler).plan_operations(&stored.borrow(), &clocks, now);
+            let result = result.map(|mut operations| stored.save_early(&mut operations));
+            let duration = self.read_time() - now;
+            drop(stored);
+            let saved = saver.join().expect("the saving thread does not panic");
+            result?;
+            Ok::<_, Box<dyn Error>>((duration, saved.ok_or(NodeError::Stopped)??))
+        })?;
         tracing::info!(
             operation_count,
             ?duration,
@@ -252,32 +302,7 @@ impl<'a> Driver<'a> {
             pending_count,
             "planned a reconciliation"
         );
-        Ok(operations)
-    }
-
-    /// Returns once `operations` are confirmed, so that the next observation sees their effects.
-    async fn save_operations(&self, operations: Vec<Vec<u8>>) -> Result<(), NodeError> {
-        let mut last_ids = VecDeque::new();
-        for operations in group_operations(operations) {
-            let is_full = last_ids.len() == MAX_UNCONFIRMED_WRITES;
-            if let Some(id) = last_ids.pop_front_if(|_| is_full) {
-                self.wait_for_confirmation(id).await;
-            }
-            last_ids.extend(self.client.save_accepted_operations(operations).await?);
-        }
-        if let Some(id) = last_ids.pop_back() {
-            self.wait_for_confirmation(id).await;
-        }
-        Ok(())
-    }
-
-    /// Also returns once this node must no longer reconcile.
-    async fn wait_for_confirmation(&self, id: EntryId) {
-        let mut changes = self.client.shared.changes.subscribe();
-        while (self.open_history()).is_some_and(|history| !is_confirmed(&history.reader, id)) {
-            // The loss of the leadership publishes no view.
-            let _ = timeout(POLL_INTERVAL, changes.changed()).await;
-        }
+        Ok(operation_count)
     }
 }
 
@@ -321,6 +346,8 @@ struct StoredHistory {
     pending_entry_count: u64,
     /// The time that confirmers of a lower rank get to reconcile a row first.
     delay: Duration,
+    /// During a plan, leads to the thread that saves its operations.
+    operation_sender: Option<mpsc::UnboundedSender<Vec<Vec<u8>>>>,
 }
 
 impl StoredHistory {
@@ -337,6 +364,13 @@ impl StoredHistory {
 }
 
 impl HistoryThreads for StoredHistory {
+    fn save_early(&self, operations: &mut Vec<Vec<u8>>) {
+        if let Some(sender) = (self.operation_sender.as_ref()).filter(|_| !operations.is_empty()) {
+            // That thread reports why it has ended.
+            let _ = sender.send(std::mem::take(operations));
+        }
+    }
+
     fn run_on_each(&self, job: &(dyn Fn(&ConfirmedHistory<'_>) + Sync)) {
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
         std::thread::scope(|scope| {
