@@ -91,6 +91,7 @@ pub(crate) struct Inbox {
     /// Whether the worker has looked at `target`, and omitted a backlog of it.
     pub is_target_seen: bool,
     pub backlog_filter: Option<BacklogFilter>,
+    pub is_unrouted: bool,
     pub uploaded_lengths: Arc<std::collections::BTreeMap<LogId, u64>>,
     pub replication: ReplicationState,
     pub commands: VecDeque<Command>,
@@ -412,6 +413,14 @@ impl ViewHandle {
             self.shared.signal_worker(|inbox| {
                 (inbox.backlog_filter, inbox.is_target_seen) = (filter, false);
             });
+        }
+    }
+
+    /// Says whether the node is a device with no route to a quorum. A backlog that arrives then waits a moment for a
+    /// [filter](Self::set_backlog_filter).
+    pub fn set_unrouted(&self, is_unrouted: bool) {
+        if self.shared.inbox.lock().is_unrouted != is_unrouted {
+            (self.shared).signal_worker(|inbox| inbox.is_unrouted = is_unrouted);
         }
     }
 

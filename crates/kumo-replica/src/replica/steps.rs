@@ -202,7 +202,8 @@ impl Replica {
                 }
                 // The answers that a write waits for may follow a hidden backlog.
                 let is_sharing = context.peers.is_site_sharing(context.env.now());
-                self.view.set_backlog_filter(filter.filter(|_| !is_sharing))
+                self.view.set_backlog_filter(filter.filter(|_| !is_sharing));
+                (self.view).set_unrouted(state == QuorumState::NoRoute && !is_sharing)
             }
             Step::CompareChains => self.divergence.advance(context, &self.view),
             Step::SendMemberUpdates => self

@@ -182,6 +182,11 @@ impl ViewWorker {
             return Ok(Step::Busy);
         }
         self.advance_jobs(now)?;
+        if let Some(deadline) = self.poll_quorum_wait(now) {
+            return Ok(Step::Idle {
+                deadline: Some(deadline),
+            });
+        }
         match self.retry_deadline {
             Some(deadline) if now < deadline && self.status.last_error.is_some() => {
                 return Ok(Step::Idle {

@@ -12,6 +12,12 @@ const PUBLICATION_TIMEOUT: Duration = Duration::from_millis(750);
 const DELAY_PER_COST: u32 = 2;
 /// Repeated reorders pause for this multiple of their cost, as far as [`compute_max_delay`] allows.
 const PAUSE_PER_COST: u32 = 16;
+/// A smaller backlog costs too little to wait for a quorum that would hide it.
+const MIN_AWAITING_ENTRY_COUNT: u64 = 16_384;
+/// A satellite uplink that came up with the LAN has a quorum by then.
+const MAX_QUORUM_WAIT: Duration = Duration::from_secs(2);
+/// Later parts of a backlog do not wait for a quorum again within this time.
+const QUORUM_WAIT_INTERVAL: Duration = Duration::from_secs(60);
 /// The assumed cost of an entry before the first measurement.
 const INITIAL_ENTRY_COST: Duration = Duration::from_micros(2);
 
@@ -48,6 +54,8 @@ pub(super) struct ViewScheduler {
     pause_end: Duration,
     /// The unconfirmed entries of the current round that no published view has. They cause no pause.
     new_entry_count: u64,
+    /// When a backlog last began to wait for a quorum.
+    quorum_wait_start: Option<Duration>,
     measurement: Option<Measurement>,
     /// The last two costs of one entry, indexed by [`TailWork::has_records`].
     entry_costs: [[Duration; 2]; 2],
@@ -59,6 +67,7 @@ impl ViewScheduler {
             unpublished_since: None,
             pause_end: Duration::ZERO,
             new_entry_count: 0,
+            quorum_wait_start: None,
             measurement: None,
             entry_costs: [[INITIAL_ENTRY_COST; 2]; 2],
         }
@@ -104,6 +113,31 @@ impl ViewScheduler {
         };
         let since = *self.unpublished_since.get_or_insert(now);
         (self.pause_end).clamp(since + delay, since + compute_max_delay(cost))
+    }
+
+    /// Returns until when a device with no route leaves `new_entry_count` entries out of its tail, which would then have
+    /// `entry_count`. A returning crew's LAN comes up just before its uplink, and with a quorum the view hides that backlog.
+    pub fn schedule_unrouted_backlog(
+        &mut self,
+        now: Duration,
+        new_entry_count: u64,
+        entry_count: u64,
+    ) -> Duration {
+        if new_entry_count < MIN_AWAITING_ENTRY_COUNT {
+            return now;
+        }
+        (self.quorum_wait_start).take_if(|start| now >= *start + QUORUM_WAIT_INTERVAL);
+        let start = *self.quorum_wait_start.get_or_insert(now);
+        let cost = self.estimate_cost(TailWork {
+            entry_count,
+            has_records: false,
+        });
+        // No round is in progress, so its share of the limit is free too.
+        let deadline = start + (compute_max_delay(cost) + cost).min(MAX_QUORUM_WAIT);
+        if now < deadline {
+            self.unpublished_since.get_or_insert(start);
+        }
+        deadline
     }
 
     /// Starts to measure `work`, or with `None` discards the measurement of work that was not finished.

@@ -46,6 +46,25 @@ impl ViewWorker {
         })
     }
 
+    /// Returns the deadline if the newest target has a backlog that waits for a quorum to hide it.
+    pub(super) fn poll_quorum_wait(&mut self, now: Duration) -> Option<Duration> {
+        let inbox = self.shared.inbox.lock();
+        let may_wait = self.round.is_none()
+            && inbox.is_unrouted
+            && inbox.backlog_filter.is_none()
+            && self.status.hidden_entry_count == 0;
+        let target = inbox.target.as_ref().filter(|_| may_wait)?;
+        let (chain, length) = (target.chain(), target.count_entries());
+        let (checkpoint_count, entry_count) =
+            (chain.checkpoint_count(), length - chain.confirmed_length());
+        drop(inbox);
+        let published = (self.shared.get_published())
+            .filter(|view| view.chain().checkpoint_count() == checkpoint_count)?;
+        let new_entry_count = length.saturating_sub(published.tail.count_entries());
+        Some((self.scheduler).schedule_unrouted_backlog(now, new_entry_count, entry_count))
+            .filter(|deadline| now < *deadline)
+    }
+
     /// Starts a round if there is a new target, or if hidden entries are to be shown.
     pub(super) fn take_target(&mut self) {
         let mut inbox = self.shared.inbox.lock();

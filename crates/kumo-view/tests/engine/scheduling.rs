@@ -164,6 +164,35 @@ fn a_window_is_shown_at_once_without_a_quorum() {
 }
 
 #[test]
+fn a_backlog_that_arrives_just_before_a_quorum_is_not_executed() {
+    for (has_quorum, expected_length) in [(true, 1), (false, 20_001)] {
+        let mut world = create_world(1, ReplicationState::NoQuorum);
+        world.handle.set_unrouted(true);
+        world.append_operations(4, 0, &[[ADD, 2, 1]; 20_000]);
+        run_for(&mut world, SECOND / 2);
+        world.set_quorum(has_quorum);
+        world.handle.set_unrouted(!has_quorum);
+        run_for(&mut world, SECOND / 2);
+        assert_eq!(world.read(ViewKind::Latest).length(), expected_length);
+        assert_eq!(world.handle.get_status().entries_applied, expected_length);
+        check_converged(&mut world);
+    }
+}
+
+#[test]
+fn only_the_first_part_of_a_large_backlog_waits_for_a_quorum() {
+    let mut world = create_world(1, ReplicationState::NoQuorum);
+    world.handle.set_unrouted(true);
+    let mut expected_length = 1;
+    for (entry_count, delay) in [(8000, 0), (20_000, 1000), (20_000, 0)] {
+        world.append_operations(2, 0, &vec![[ADD, 2, 1]; entry_count]);
+        run_for(&mut world, Duration::from_millis(delay));
+        expected_length += entry_count as u64;
+        assert_eq!(world.read(ViewKind::Latest).length(), expected_length);
+    }
+}
+
+#[test]
 fn fresh_writes_are_shown_beside_a_hidden_backlog_unless_they_depend_on_it() {
     let mut world = create_bulk_merge();
     let independent_ids = [3, 5].map(|member| world.append_operations(member, 0, &[[ADD, 1, 1]]));
