@@ -201,7 +201,7 @@ mod tests {
                 let load = Load {
                     is_busy,
                     byte_counts,
-                    unreported_bytes: 0,
+                    ..Load::default()
                 };
                 meter.record_loads(now, &[load, Load::default()]);
             }

@@ -120,6 +120,7 @@ impl Connection {
             load.is_busy = current.1 || previous.1;
             (load.byte_counts).insert(SubflowId::PRIMARY, current.0 - previous.0);
         }
+        loads[SENT].is_drained = self.subflows.sender.is_none() && !self.outbox.has_bulk_messages();
         if self.carrier.as_quic().is_none() {
             loads[SENT].unreported_bytes = self.window.compute_batch_length() as u64;
         }

@@ -78,6 +78,8 @@ pub(crate) enum Carrier {
 pub(crate) struct Load {
     /// Whether bulk data waited for the link at the end of the tick, or of the one before.
     pub is_busy: bool,
+    /// Whether all of that data was already in flight. On a long path, that also holds for a steady flow of small writes.
+    pub is_drained: bool,
     /// The bytes that each subflow has delivered.
     pub byte_counts: BTreeMap<SubflowId, u64>,
     /// How many more bytes the primary subflow may have delivered without an acknowledgment.
@@ -162,6 +164,8 @@ pub(crate) struct Planner {
     round: Option<Round>,
     /// The primary subflow of each direction since that became busy.
     busy_meters: [Option<Meter>; 2],
+    /// For how much of that time all data was in flight.
+    drained_durations: [Duration; 2],
     unreported_bytes: [u64; 2],
     /// The bytes that saturated uplinks have yet to carry before another measurement.
     debt_bytes: u64,
@@ -269,6 +273,11 @@ impl Planner {
         for (direction, load) in loads.iter().enumerate() {
             self.unreported_bytes[direction] = load.unreported_bytes;
             let meter = &mut self.busy_meters[direction];
+            let drained_duration = &mut self.drained_durations[direction];
+            *drained_duration = match meter {
+                Some(_) => *drained_duration + duration * u32::from(load.is_drained),
+                None => Duration::ZERO,
+            };
             if !load.is_busy {
                 *meter = None;
                 self.comparison
@@ -298,7 +307,7 @@ impl Planner {
         if let Some(uplink) = self.uplink.filter(|_| self.actions.is_empty()) {
             self.compare_round_trips(now, uplink);
             match self.find_saturated_direction(now) {
-                Some((_, meter)) => self.plan_transfer(now, uplink, meter),
+                Some((direction, meter)) => self.plan_transfer(now, uplink, direction, meter),
                 None => self.plan_idle_time(now, uplink),
             }
         }
@@ -368,7 +377,7 @@ impl Planner {
         }
     }
 
-    fn plan_transfer(&mut self, now: Duration, uplink: Uplink, meter: Meter) {
+    fn plan_transfer(&mut self, now: Duration, uplink: Uplink, direction: usize, meter: Meter) {
         let separate = (self.iter_device_records())
             .filter(|(_, record)| record.is_separate && now >= record.trial_at)
             .map(|(key, _)| Carrier::Device(key));
@@ -392,6 +401,7 @@ impl Planner {
         if uplink.is_quic
             && self.subflows.is_empty()
             && now >= meter.started_at + delay
+            && 4 * self.drained_durations[direction] < 3 * (now - meter.started_at)
             && meter.byte_count >= MIN_TCP_TRIAL_BYTES
             && now >= self.records.entry(Carrier::Tcp).or_default().trial_at
         {

@@ -25,6 +25,8 @@ struct Site {
     devices: Vec<Option<Shape>>,
     /// The rate of TCP, if the carrier limits only UDP.
     tcp_rate: Option<u64>,
+    /// Whether all bulk data is in flight at once.
+    is_drained: bool,
     /// Added to the relay's own probes, as by a busy processor.
     own_probe_delay: Duration,
     subflows: BTreeMap<SubflowId, Carrier>,
@@ -53,6 +55,7 @@ impl Site {
             own,
             devices: devices.to_vec(),
             tcp_rate: None,
+            is_drained: false,
             own_probe_delay: Duration::ZERO,
             subflows: BTreeMap::new(),
             actions: Vec::new(),
@@ -64,6 +67,7 @@ impl Site {
             self.now += TICK;
             let load = Load {
                 is_busy,
+                is_drained: self.is_drained,
                 byte_counts: self.divide_rates(
                     is_busy && TICK * tick >= Duration::from_millis(self.own.1) - TICK,
                 ),
@@ -183,6 +187,14 @@ fn subflows_that_share_the_bottleneck_are_closed_and_replace_nothing() {
     assert_eq!(site.count_openings(), MAX_FURTHER_SUBFLOWS);
     site.run_for(10, false);
     assert_eq!(site.list_replacements(), []);
+}
+
+#[test]
+fn steady_small_writes_start_no_trial_of_tcp() {
+    let mut site = Site::new((7_000, 600), &[]);
+    site.is_drained = true;
+    site.run_for(240, true);
+    assert_eq!(site.count_openings(), 0);
 }
 
 #[test]
