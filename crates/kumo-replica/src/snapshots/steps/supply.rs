@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
+    ops::Range,
     time::Duration,
 };
 
@@ -505,7 +506,11 @@ impl Recipient {
             }
             (None, None) => unreachable!("a step is planned"),
         };
-        let confirmed_count = count_stored_entries(&|log| chain.get_log_length(log));
+        let skipped_entry_count = estimate_skipped_entries(
+            self.skipped_entry_count..count_stored_entries(&|log| chain.get_log_length(log)),
+            position.confirmed_length..chain.confirmed_length(),
+            plan.map_or(chain.confirmed_length(), |plan| plan.end_length),
+        );
         match (sources.encodings).start_step(
             context,
             sources.recorder,
@@ -515,7 +520,7 @@ impl Recipient {
         ) {
             Some(true) => {
                 tracing::info!(?link, id = ?key.0, "sending a step");
-                (self.waiting_since, self.skipped_entry_count) = (Some(now), confirmed_count);
+                (self.waiting_since, self.skipped_entry_count) = (Some(now), skipped_entry_count);
                 self.start_transfer(key.0, key.1);
             }
             Some(false) => {}
@@ -618,6 +623,15 @@ impl Recipient {
     }
 }
 
+/// How many of a subscriber's own entries a step up to `end_length` has passed. `own_counts` says how many are confirmed at
+/// both ends of `lengths`. It stores those after the step, which therefore cost no bytes as checkpoints.
+fn estimate_skipped_entries(own_counts: Range<u64>, lengths: Range<u64>, end_length: u64) -> u64 {
+    let share = end_length.saturating_sub(lengths.start) as f64
+        / lengths.end.saturating_sub(lengths.start).max(1) as f64;
+    let later_count = own_counts.end.saturating_sub(own_counts.start) as f64 * (1.0 - share);
+    own_counts.end.saturating_sub(later_count as u64)
+}
+
 /// The checkpoint count that a peer at `certain_count` reaches by the checkpoints up to `sent_count`.
 fn find_certified_count(storage: &ChainStorage, certain_count: u64, sent_count: u64) -> u64 {
     let is_certified = |count: &u64| {
@@ -643,5 +657,17 @@ fn select_encoding(peer: &Peer) -> Encoding {
     match peer.estimate.is_slow() && peer.estimate.estimate_uplink_rate().is_some() {
         true => Encoding::Modeled,
         false => Encoding::Plain,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_step_skips_only_its_share_of_the_own_entries() {
+        let counts = [1_500, 2_000]
+            .map(|end_length| estimate_skipped_entries(100..900, 1_000..2_000, end_length));
+        assert_eq!(counts, [500, 900]);
     }
 }
