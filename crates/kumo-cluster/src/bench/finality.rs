@@ -23,11 +23,20 @@ impl ConfirmedLengths {
     ///
     /// For [`Verification::reconciled_length`](crate::verify::Verification::reconciled_length), that is when the stock was final.
     pub fn find_completion(&self, length: u64) -> Option<Instant> {
-        let find_time = |observations: &Vec<(u64, Instant)>| {
-            let observation = observations.iter().find(|(other, _)| *other >= length);
+        self.find_completion_of(0..self.0.len(), length)
+    }
+
+    /// The same among the nodes with `indexes`.
+    pub fn find_completion_of(
+        &self,
+        indexes: impl IntoIterator<Item = usize>,
+        length: u64,
+    ) -> Option<Instant> {
+        let find_time = |index: usize| {
+            let observation = self.0[index].iter().find(|(other, _)| *other >= length);
             observation.map(|(_, time)| *time)
         };
-        let times = self.0.iter().map(find_time).collect::<Option<Vec<_>>>()?;
+        let times = (indexes.into_iter().map(find_time)).collect::<Option<Vec<_>>>()?;
         times.into_iter().max()
     }
 }

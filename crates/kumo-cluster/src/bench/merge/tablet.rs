@@ -21,7 +21,7 @@ pub(super) struct TabletArgs {
     #[arg(long, conflicts_with = "silent")]
     tablet: bool,
     /// A tablet's share of one core, in percent. A device that has used more is suspended.
-    #[arg(long, default_value_t = 50, requires = "tablet", value_parser = clap::value_parser!(u16).range(1..))]
+    #[arg(long, default_value_t = 20, requires = "tablet", value_parser = clap::value_parser!(u16).range(1..))]
     tablet_cpu_percent: u16,
     /// A tablet's private memory. The run fails if a device has more.
     #[arg(long, default_value_t = 256, requires = "tablet")]

@@ -13,11 +13,13 @@ pub(super) struct Stage {
     pub(super) seconds: f64,
 }
 
-/// Lists the events in the order in which they happened. The samples are the completion times.
+/// Lists the events in the order in which they happened. The samples are the completion times. `final_times` says when
+/// the same groups had the last reconcile.
 pub(super) fn build_timeline(
     measurement: &Measurement,
     backlog_count: u64,
     [hubs, fleet, truck]: [&Samples; 3],
+    final_times: [Option<Instant>; 3],
 ) -> Vec<Stage> {
     let find_time = |series: &[(Instant, u64)], threshold: u64| {
         let sample = series.iter().find(|(_, count)| *count >= threshold.max(1));
@@ -36,6 +38,7 @@ pub(super) fn build_timeline(
         .collect();
     let find_arrival =
         |percent| (arrivals.get_count() > 0).then(|| arrivals.get_percentile(percent));
+    let final_seconds = final_times.map(|time| Some(measurement.compute_seconds(time?)));
     let stages = [
         ("connect: first byte at a hub", find_percentage(&upload, 0)),
         ("upload: 2% of the bytes", find_percentage(&upload, 2)),
@@ -64,6 +67,9 @@ pub(super) fn build_timeline(
             Some(truck.get_percentile(0)),
         ),
         ("catch-up: last truck device", Some(truck.get_max())),
+        ("final: last hub", final_seconds[0]),
+        ("final: last fleet device", final_seconds[1]),
+        ("final: last truck device", final_seconds[2]),
     ];
     let stages = stages.into_iter();
     let mut timeline: Vec<Stage> = stages

@@ -234,6 +234,13 @@ impl Benchmark {
                 (measurement.confirmed_lengths).find_completion(verification.reconciled_length)?;
             Some(merge_seconds.max(measurement.compute_seconds(time)))
         });
+        let final_times = [hubs.as_slice(), &self.fleet, &self.truck].map(|nodes| {
+            let length = verification.as_ref().ok()?.reconciled_length;
+            let is_reconciled = Some(length) > measurement.progress.target_length;
+            (measurement.confirmed_lengths)
+                .find_completion_of(nodes.iter().copied(), length)
+                .filter(|_| is_reconciled)
+        });
         let fault = measurement.fault.clone().map(|fault| FaultReport {
             restarted_node_seconds: measurement
                 .compute_seconds(measurement.completion_times[fault.node]),
@@ -288,6 +295,7 @@ impl Benchmark {
                 measurement,
                 setup.backlog_count,
                 [&hub_seconds, &fleet_seconds, &truck_seconds],
+                final_times,
             ),
         }
     }
