@@ -15,6 +15,8 @@ pub struct Parts {
     pub has_dispatch: bool,
     /// Whether a receipt with `closes` is posted.
     pub is_closed: bool,
+    /// Whether a decision has added goods to transit.
+    pub has_increase: bool,
     /// The ascending [hashes](super::TransitLine::hash_names) of the **unverified** lines. A part of each may repeat
     /// another, and they do not add up to the dispatch yet.
     pub unverified_lines: Vec<u64>,

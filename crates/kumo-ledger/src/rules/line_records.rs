@@ -15,8 +15,8 @@ use crate::operation::{
     ObservedDecisions, ObservedTrips, Operation, Shipment,
 };
 use crate::rows::{
-    AmendedLine, DecisionRow, LastAcceptance, LastReceipt, LineRecord, PreviousTrip, RecountCauses,
-    TransitLine, TransitRow, WriterPeriod,
+    AmendedLine, DecisionRow, LastAcceptance, LastReceipt, LineRecord, Parts, PreviousTrip,
+    RecountCauses, TransitLine, TransitRow, WriterPeriod,
 };
 use crate::tag;
 
@@ -186,13 +186,14 @@ impl Executor<'_> {
     }
 
     /// Posts the transit of `receipt`, which is a part or a closure, and takes from the closures' losses what that lacks.
-    /// For each line, `lines` have the quantity whose dispatch is not posted yet, and the earlier closure.
+    /// For each line, `lines` have the quantity whose dispatch is not posted yet, what `receipt` must expect in addition, and
+    /// the earlier closure.
     pub(super) fn post_beside_closure(
         &mut self,
         slot: Slot,
         name: &[u8],
         receipt: &Movement<'_>,
-        lines: &[(i64, Option<LastReceipt>)],
+        lines: &[(i64, u64, Option<LastReceipt>)],
     ) {
         let row_stamp = Some(self.read_transit(slot).stamp);
         let records = self.post_transit(slot, name, None, None, receipt.transit_postings());
@@ -201,9 +202,9 @@ impl Executor<'_> {
                 Line {
                     quantity, expected, ..
                 },
-                (undispatched_quantity, closure),
+                (undispatched_quantity, surplus, closure),
             ) = (receipt.lines[index], lines[index]);
-            let own_receipt = LastReceipt {
+            let mut own_receipt = LastReceipt {
                 id: this.context.id,
                 indexes: [this.target_index, index],
                 quantity,
@@ -214,6 +215,7 @@ impl Executor<'_> {
                 missing_offer_count: 0,
                 row_stamp,
             };
+            this.amend_expected(line, &mut own_receipt, expected + surplus);
             for mut other in [own_receipt].into_iter().chain(closure) {
                 let deficit = (line.balance + undispatched_quantity).min(0).unsigned_abs();
                 let expected = other.expected - deficit.min(other.compute_loss());
@@ -226,6 +228,36 @@ impl Executor<'_> {
                 }
             }
         });
+    }
+
+    /// Adds to the loss of the closure of `line` the `quantity` that a decision on a part, the entry `part_id`, has returned to
+    /// transit. `parts` is the record of the closed trip. Returns whether the line has such a closure.
+    fn extend_closure(
+        &mut self,
+        line: &mut PostedLine<'_>,
+        parts: Option<&Parts>,
+        part_id: EntryId,
+        quantity: i64,
+    ) -> bool {
+        let Some((parts, mut closure)) = parts.zip(line.record.receipt) else {
+            return false;
+        };
+        let quantity = match parts.has_dispatch {
+            true => quantity.min(line.balance),
+            false => quantity,
+        };
+        if quantity <= 0
+            || closure.id == part_id
+            || closure.is_return
+            || closure.compute_loss() == 0
+        {
+            return false;
+        }
+        let expected = closure.expected + quantity as u64;
+        self.amend_expected(line, &mut closure, expected);
+        closure.stated_expected = Some(expected);
+        line.record.receipt = Some(closure);
+        true
     }
 
     /// Flags the destination of the posted `dispatch` if its writer has missed a receipt of its item that has taken the
@@ -272,12 +304,22 @@ impl Executor<'_> {
         if repost.sign == 0 || !self.has_rules_6() {
             return;
         }
+        let is_part = !is_dispatch
+            && !is_return(movement)
+            && (movement.lines.iter()).all(|line| line.quantity >= line.expected);
+        let closed_parts = is_part
+            .then(|| self.find_closed_parts(slot, movement))
+            .flatten();
         self.update_line_records(
             slot,
             movement,
             &records,
             Some(repost.target_index),
             &mut |this, _, line| {
+                let quantity = -line.posting.quantity;
+                if this.extend_closure(line, closed_parts.as_ref(), repost.target_id, quantity) {
+                    return;
+                }
                 let receipt = line.record.receipt;
                 let is_recorded = (line
                     .record
@@ -381,6 +423,8 @@ impl Executor<'_> {
         let part_stamp =
             ObservedDecisions::from_observed(observed).and_then(|observed| observed.dispatch_stamp);
         let is_target = |receipt: &LastReceipt| (receipt.id, receipt.indexes) == (id, indexes);
+        let is_part = !is_dispatch && !is_return(new) && amendment.is_of_part();
+        let closed_parts = is_part.then(|| self.find_closed_parts(slot, new)).flatten();
         let amend_line = |this: &mut Self, line: &mut PostedLine<'_>| {
             let record = &mut line.record;
             if is_dispatch {
@@ -485,6 +529,11 @@ impl Executor<'_> {
                     AmendedTrip::Unrecorded => true,
                     AmendedTrip::Previous(index) => {
                         this.amend_previous_trip(line, index, change, &amend_line) != 0
+                    }
+                    AmendedTrip::Last
+                        if this.extend_closure(line, closed_parts.as_ref(), id, change) =>
+                    {
+                        false
                     }
                     AmendedTrip::Last => {
                         amend_line(this, line);

@@ -30,6 +30,8 @@ struct PartLine {
     undispatched_quantity: i64,
     /// What the line must have for this receipt.
     required_quantity: i64,
+    /// What a closure must expect in addition, since a decision that its writer lacked has returned that to transit.
+    surplus: u64,
     /// The closure whose loss the receipt may reduce.
     closure: Option<LastReceipt>,
     /// Whether a return may have ended the line.
@@ -77,11 +79,18 @@ impl Part {
             } else {
                 line.sent as i64
             };
-            let last_receipt = row
-                .find_record(&posting, period)
-                .and_then(|line| line.receipt);
+            let line_record = row.find_record(&posting, period);
+            let last_receipt = line_record.and_then(|line| line.receipt);
+            let remainder = row.get_quantity(&posting) + undispatched_quantity;
+            // Under a reusable name, any other remainder may be that of a later trip.
+            let max_surplus = match receipt.shipment() {
+                _ if !closes => 0,
+                Some(shipment) if record.has_increase && names_one_trip(shipment.name) => i64::MAX,
+                _ => line_record.map_or(0, |line| line.net_increase),
+            };
             PartLine {
-                remainder: row.get_quantity(&posting) + undispatched_quantity,
+                remainder,
+                surplus: (remainder - line.expected as i64).min(max_surplus).max(0) as u64,
                 undispatched_quantity,
                 required_quantity: line.quantity.min(line.expected) as i64,
                 closure: last_receipt.filter(|last| {
@@ -222,11 +231,14 @@ impl Executor<'_> {
             .iter()
             .zip(receipt.lines.iter())
             .any(|(state, line)| {
-                state.closure.is_some() || (part.closes && state.remainder < line.expected as i64)
+                state.closure.is_some()
+                    || state.surplus > 0
+                    || (part.closes && state.remainder < line.expected as i64)
             });
         if changes_loss {
             let lines = Vec::from_iter(
-                (part.lines.iter()).map(|line| (line.undispatched_quantity, line.closure)),
+                (part.lines.iter())
+                    .map(|line| (line.undispatched_quantity, line.surplus, line.closure)),
             );
             self.post_beside_closure(slot, name, receipt, &lines);
         } else {
@@ -240,7 +252,7 @@ impl Executor<'_> {
             let repeats_closure = part.repeats_closure && state.closure.is_some();
             if state.compute_missing_quantity() == state.required_quantity && !repeats_closure {
                 self.remove_unverified_line(&mut part.record, &posting, true);
-            } else if state.remainder <= line.expected as i64 {
+            } else if state.remainder <= (line.expected + state.surplus) as i64 {
                 self.remove_unverified_line(&mut part.record, &posting, false);
             }
         }
@@ -248,6 +260,17 @@ impl Executor<'_> {
         part.record.count += 1;
         part.record.is_closed |= part.closes;
         self.update_row_parts(slot, name, |parts| parts.push(part.record));
+    }
+
+    /// Returns the record of the route of `movement` in the row in `slot`, if a closure has ended its trip.
+    pub(super) fn find_closed_parts(
+        &mut self,
+        slot: Slot,
+        movement: &Movement<'_>,
+    ) -> Option<Parts> {
+        let route_hash = movement.transit_postings().next()?.hash_route();
+        let mut records = self.read_transit(slot).parts.into_iter();
+        records.find(|parts| parts.route_hash == route_hash && parts.is_closed)
     }
 
     fn update_row_parts(&mut self, slot: Slot, name: &[u8], update: impl FnOnce(&mut Vec<Parts>)) {
@@ -272,6 +295,7 @@ impl Executor<'_> {
             }
         } else if posting.quantity != 0 {
             parts.count = 0;
+            parts.has_increase |= !is_dispatch && posting.quantity > 0;
             // A return may copy its quantity from the line.
             if self.remove_unverified_line(parts, posting, false) {
                 self.flag_stock(posting.stock_keys()[0], RecountCauses::REPEATED_RECEIPT);

@@ -136,3 +136,66 @@ fn the_precheck_refuses_a_second_scan_of_a_waybill_that_has_arrived() {
         view.assert_refused("ana", scan, "not_found");
     }
 }
+
+#[test]
+fn a_closure_follows_a_concurrent_decision_on_a_part_in_either_order() {
+    for (quantity, is_closure_first) in [
+        (45, true),
+        (45, false),
+        (55, true),
+        (55, false),
+        (0, true),
+        (0, false),
+    ] {
+        let mut view = start_trip(7);
+        let part = view.write("ana", build_receipt(50, 50));
+        let decision = match quantity {
+            0 => build_decision("entry.reverse", &part),
+            _ => merge_objects(
+                build_decision("entry.amend", &part),
+                json!({"item": "rice", "quantity": quantity, "expected": quantity}),
+            ),
+        };
+        let mut operations = [decision, build_closure(50, 0)];
+        operations.rotate_left(is_closure_first.into());
+        assert_eq!(merge_concurrently(&mut view, operations), [APPLIED; 2]);
+        assert_eq!(
+            (
+                view.get_exact_balances(),
+                view.get_loss(),
+                view.list_transit(NAME)
+            ),
+            ([0, quantity], Some(100 - quantity), vec![]),
+            "quantity {quantity}, is_closure_first {is_closure_first}"
+        );
+    }
+}
+
+#[test]
+fn a_closure_follows_a_concurrent_amendment_that_precedes_the_dispatch() {
+    for is_closure_first in [true, false] {
+        let mut view = View::with_version(7).with_stock(100);
+        let dispatch = view.write_offline("ben", build_handoff("offer", NAME, 100));
+        let [part, closure] = [build_receipt(50, 50), build_closure(50, 0)].map(|mut receipt| {
+            receipt["lines"][0]["sent"] = 100.into();
+            receipt
+        });
+        let amendment = merge_objects(
+            build_decision("entry.amend", &view.write("ana", part)),
+            json!({"item": "rice", "quantity": 45, "expected": 45}),
+        );
+        let mut operations = [amendment, closure];
+        operations.rotate_left(is_closure_first.into());
+        assert_eq!(merge_concurrently(&mut view, operations), [APPLIED; 2]);
+        view.merge(&dispatch);
+        assert_eq!(
+            (
+                view.get_exact_balances(),
+                view.get_loss(),
+                view.list_transit(NAME)
+            ),
+            ([0, 45], Some(55), vec![]),
+            "is_closure_first {is_closure_first}"
+        );
+    }
+}
