@@ -10,7 +10,7 @@ use kumo_ledger::audit::PeriodItem;
 use kumo_ledger::query::{self, StockItem};
 use kumo_view::Rows;
 use maud::html;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use utoipa::ToSchema;
 
@@ -20,7 +20,7 @@ use crate::report::{compute_remaining_seconds, list_usable_lots};
 use crate::waybill::page::{describe_site, render_document};
 
 /// What a site should order of one item.
-#[derive(Serialize, ToSchema)]
+#[derive(Serialize, Deserialize, ToSchema)]
 pub struct SuggestedLine {
     /// The item.
     pub item: String,
@@ -87,7 +87,7 @@ pub fn suggest_order(
 }
 
 /// The lots that a supplier should send for what remains of an order.
-#[derive(Serialize, ToSchema)]
+#[derive(Serialize, Deserialize, ToSchema)]
 pub struct PickList {
     /// A `shipment.dispatch` of them. Change each line that is picked differently. It is null if the supplier has none of the goods.
     #[schema(value_type = Option<Object>)]

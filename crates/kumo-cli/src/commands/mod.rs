@@ -18,6 +18,7 @@ mod list;
 mod log;
 mod member;
 mod network;
+mod order;
 mod period;
 mod recover;
 mod reports;
@@ -81,6 +82,8 @@ pub enum Command {
     Deliveries(Connected<ListArguments<list::DeliveryFilter>>),
     /// List the orders that a site has placed or is asked for, with their remainders.
     Orders(Connected<ListArguments<list::SiteFilter>>),
+    /// Order goods, or approve, pick and ship an order.
+    Order(Group<order::OrderCommand>),
     /// List what was lost in transit.
     Losses(Connected<ListArguments<list::StockFilter>>),
     /// List the catalogue.
@@ -239,6 +242,7 @@ impl Command {
             Self::Shipments(command) => command.print(&list::SHIPMENTS, is_json),
             Self::Deliveries(command) => command.print(&list::DELIVERIES, is_json),
             Self::Orders(command) => command.print(&list::ORDERS, is_json),
+            Self::Order(group) => group.call(is_json, order::run_order_command),
             Self::Losses(command) => command.print(&list::LOSSES, is_json),
             Self::Items(command) => command.print(&list::ITEMS, is_json),
             Self::Sites(command) => command.print(&list::SITES, is_json),

@@ -30,6 +30,9 @@ pub enum WaybillCommand {
         /// A label, such as the number of a paper waybill.
         #[arg(long)]
         waybill: Option<String>,
+        /// The destination's order that the goods count towards.
+        #[arg(long)]
+        order: Option<String>,
         /// The code that an interrupted attempt has printed [default: a new code].
         #[arg(long)]
         shipment: Option<String>,
@@ -121,6 +124,7 @@ pub async fn run_waybill_command(
             file,
             to,
             waybill,
+            order,
             shipment,
             completed,
             occurred_at,
@@ -133,8 +137,10 @@ pub async fn run_waybill_command(
             let shipment = shipment.unwrap_or(draft.shipment);
             eprintln!("The shipment's code is {shipment}. A retry needs --shipment {shipment}.");
             let mut operation = json!({"type": "shipment.dispatch", "shipment": shipment, "from": file_options.site, "to": to, "lines": draft.lines, "completed": completed});
-            if let Some(waybill) = waybill {
-                operation["waybill"] = waybill.into();
+            for (field, name) in [("waybill", waybill), ("order", order)] {
+                if let Some(name) = name {
+                    operation[field] = name.into();
+                }
             }
             set_occurred_at(&mut operation, occurred_at);
             options.write_operation(client, operation, is_json).await

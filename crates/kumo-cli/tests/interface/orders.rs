@@ -31,8 +31,8 @@ fn send_bundle(source: &TestNode, target: &TestNode) {
     target.run_json(&["bundle", "import", path.to_str().unwrap()]);
 }
 
-#[test]
-fn an_order_is_suggested_approved_picked_by_expiry_and_shipped_in_parts() {
+/// The camp issues 10 units a day. Of the depot's lots, B expires before A, C has expired, and D is held.
+fn build_setup() -> Vec<Value> {
     let mut setup = vec![
         build_receive("camp", "rice", 30),
         build_issue("camp", "rice", 10),
@@ -51,6 +51,12 @@ fn an_order_is_suggested_approved_picked_by_expiry_and_shipped_in_parts() {
             .push(json!({"type": "lot.set", "item": "rice", "lot": lot, "expires_on": expires_on}));
     }
     setup.push(json!({"type": "lot.hold", "hold": "recall", "item": "rice", "lot": "D"}));
+    setup
+}
+
+#[test]
+fn an_order_is_suggested_approved_picked_by_expiry_and_shipped_in_parts() {
+    let setup = build_setup();
     let (hub, [mut camp, mut depot]) =
         start_partitioned_with_rules(kumo_ledger::RULES_VERSION, &setup);
     let suggest =
@@ -158,5 +164,85 @@ fn a_limited_member_orders_for_its_site_and_approves_only_as_the_supplier() {
             [null, "site_not_allowed", null],
             ["site_not_allowed", null, null]
         ])
+    );
+}
+
+#[test]
+fn the_commands_order_approve_pick_and_ship_in_parts_without_a_link() {
+    let (_hub, [camp, depot]) =
+        start_partitioned_with_rules(kumo_ledger::RULES_VERSION, &build_setup());
+    let run_text = |node: &TestNode, command: &str, input: &str| {
+        node.run_text(&Vec::from_iter(command.split(' ')), input.as_bytes())
+    };
+    assert_eq!(
+        run_text(&camp, "order suggest --site=camp --days=20 --csv", ""),
+        "\u{feff}item,quantity\r\nrice,180\r\n"
+    );
+    for _ in 0..2 {
+        run_text(
+            &camp,
+            "order create soap=4 --site=camp --from=depot --suggested --days=20 --idempotency-key=order",
+            "",
+        );
+    }
+    let orders = camp.get_items("/v1/orders");
+    assert_eq!(orders.as_array().unwrap().len(), 1);
+    assert_eq!(
+        read_order(&camp, "camp"),
+        json!(["requested", [180, 180, 0, 180]])
+    );
+    let name = format!("{} --site=camp", orders[0]["order"].as_str().unwrap());
+
+    send_bundle(&camp, &depot);
+    crate::support::wait_until("the depot has the order", || {
+        read_order(&depot, "depot")[0] == "requested"
+    });
+    run_text(&depot, &format!("order approve {name} rice=100"), "");
+    assert!(run_text(&depot, &format!("order pick {name}"), "").contains("2098-01-01"));
+    for (lines, fragment) in [
+        ("rice=101", "only 100 of \"rice\""),
+        ("rise=1", "no item \"rise\""),
+        ("rice=0", "nothing to ship"),
+        ("rice=1 rice=2", "given twice"),
+    ] {
+        let command = format!("order ship {name} {lines}");
+        depot.assert_command_fails(&Vec::from_iter(command.split(' ')), b"", fragment);
+    }
+    for _ in 0..2 {
+        run_text(
+            &depot,
+            &format!("order ship {name} rice=30 --completed --idempotency-key=part"),
+            "",
+        );
+    }
+    assert_eq!(
+        depot.get_items("/v1/shipments")[0]["lines"],
+        json!([{"item": "rice", "lot": "A", "quantity": 10}, {"item": "rice", "lot": "B", "quantity": 20}])
+    );
+    let picks = run_text(&depot, &format!("order pick {name} --csv"), "");
+    assert_eq!(picks, "\u{feff}item,lot,quantity\r\nrice,A,70\r\n");
+    let command = format!(
+        "waybill send - --site=depot --to=camp --completed --order={}",
+        orders[0]["order"].as_str().unwrap()
+    );
+    run_text(&depot, &command, &picks.replace("70", "45"));
+    send_bundle(&depot, &camp);
+    crate::support::wait_until("the camp has the remainder", || {
+        read_order(&camp, "camp") == json!(["approved", [180, 100, 75, 25]])
+    });
+    run_text(&camp, &format!("order close {name}"), "");
+    assert_eq!(
+        read_order(&camp, "camp"),
+        json!(["closed", [180, 100, 75, 0]])
+    );
+
+    run_text(
+        &camp,
+        "order create --site=camp --from=depot --order=A-1 --file=-",
+        "\u{feff}Item;Qty\r\nrice;7\r\n\r\n",
+    );
+    assert_eq!(
+        read_order(&camp, "camp"),
+        json!(["requested", [7, 7, 0, 7]])
     );
 }
