@@ -44,6 +44,7 @@ pub const TARGETS: [(&str, Check); 29] = [
     ("recovery_bundle", check_recovery_bundle),
     ("csv", check_csv),
     ("http", check_http),
+    ("bundle_encryption", check_bundle_encryption),
     ("bundle_framing", check_bundle_framing),
     ("invitation", check_invitation),
     ("page", check_page),
@@ -67,6 +68,8 @@ pub const TARGETS: [(&str, Check); 29] = [
     ("transport", check_transport),
     ("view_store", check_view_store),
 ];
+
+pub use kumo_node::check_bundle_encryption;
 
 /// Reads `input` as the records of a bundle file.
 pub fn check_bundle_framing(input: &[u8]) {

@@ -161,6 +161,7 @@ pub fn generate_seeds() -> BTreeMap<&'static str, Vec<Vec<u8>>> {
     let segment = [&[1][..], &[7; 16], &[2, 0, 0], &[1, b'k', 0, 1, 1, 2, b'v']].concat();
     BTreeMap::from([
         // The records follow the magic, the version and the database id.
+        ("bundle_encryption", kumo_node::build_encryption_seeds()),
         ("bundle_framing", vec![bundle[8 + 1 + 32..].to_vec()]),
         (
             "invitation",

@@ -4,7 +4,7 @@ mod access;
 mod accounts;
 mod audit;
 mod body;
-mod bundle;
+pub mod bundle;
 mod client_stream;
 pub mod clock;
 mod conflict_groups;
@@ -165,6 +165,7 @@ fn list_routes() -> OpenApiRouter<ApiState> {
         .routes(routes!(recovery::approve_admin))
         .routes(routes!(storage::acknowledge_loss))
         .routes(routes!(bundle::export_bundle, bundle::import_bundle))
+        .routes(routes!(bundle::decrypt_bundle_key))
         .routes(routes!(metrics::get_metrics))
 }
 

@@ -2,6 +2,9 @@
 //!
 //! The file's checksums only detect damage. The replica verifies each record like a peer's message.
 
+mod encryption;
+mod export;
+pub(crate) mod framing;
 mod increments;
 mod record_stack;
 mod stated_length;
@@ -13,16 +16,17 @@ use bytes::Bytes;
 use kumo_log::{DatabaseId, batch::Batch};
 use kumo_replica::{Reply, Request, encode_batch_record};
 use kumo_sync::replication::Message;
-use kumo_transport::MAX_MESSAGE_BYTES;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 
+pub use self::encryption::{BundleKey, BundleKeys, BundleRecipient, ParseKeyError};
+pub use self::export::ExportOptions;
+pub use self::framing::BundleHeader;
+pub(crate) use self::framing::BundleReader;
+use self::framing::{ENCRYPTED_VERSION, write_record};
 use self::record_stack::RecordStack;
 use self::stated_length::{decode_length_record, encode_length_record};
 use crate::{Node, NodeError, RequestError};
 
-const MAGIC: [u8; 8] = *b"KUMOBNDL";
-const FORMAT_VERSION: u8 = 1;
 const BACKFILL_RETRY_DELAY: Duration = Duration::from_millis(10);
 const VIEW_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -34,7 +38,7 @@ pub enum BundleError {
     #[error("the file is not a kumo bundle")]
     NotABundle,
     /// The bundle has a newer format.
-    #[error("bundle format version is {0}; this program reads version {FORMAT_VERSION}")]
+    #[error("bundle format version is {0}; this program reads versions 1 to {ENCRYPTED_VERSION}")]
     Version(u8),
     /// The bundle is from another database.
     #[error("the bundle belongs to database {actual}, and this node to {expected}")]
@@ -44,6 +48,12 @@ pub enum BundleError {
         /// The bundle's database.
         actual: DatabaseId,
     },
+    /// The bundle is encrypted, and not to this node.
+    #[error(
+        "the bundle is encrypted to the members that its exporter knew, and this node was not one of them; export it again \
+         with --recipient and this node's public key, or run `kumo bundle key` on such a member and import with --key-file"
+    )]
+    NotRecipient,
     /// The input ends before the bundle does.
     #[error("the bundle is truncated; the records before the cut were imported")]
     Truncated,
@@ -88,72 +98,10 @@ impl From<io::Error> for BundleError {
 }
 
 impl Node {
-    /// Writes the node's unconfirmed entries, and its checkpoints from `first_checkpoint` on (by
-    /// default, all that it has). A device that has pruned its history then adds its view. Returns the
-    /// number of records. The output is not encrypted.
-    pub async fn export_bundle(
-        &self,
-        first_checkpoint: Option<u64>,
-        output: impl AsyncWrite + Unpin,
-    ) -> Result<u64, BundleError> {
-        self.write_bundle(first_checkpoint, false, output).await
-    }
-
-    /// Like [`export_bundle`](Self::export_bundle), but the node's stored snapshot replaces the history before it. Such
-    /// a bundle starts any device, and is no backup.
-    pub async fn export_view_bundle(
-        &self,
-        output: impl AsyncWrite + Unpin,
-    ) -> Result<u64, BundleError> {
-        self.write_bundle(None, true, output).await
-    }
-
-    async fn write_bundle(
-        &self,
-        first_checkpoint: Option<u64>,
-        starts_at_view: bool,
-        mut output: impl AsyncWrite + Unpin,
-    ) -> Result<u64, BundleError> {
-        let mut header = Some(encode_header(self.database()));
-        let mut record_count = 0;
-        let mut cursor = None;
-        let checkpoint_count = self.get_status().await?.checkpoint_count;
-        loop {
-            let request = Request::ExportRecords {
-                cursor: cursor.take(),
-                first_checkpoint,
-                starts_at_view,
-            };
-            let reply = self.send_request(request).await?;
-            let Reply::Records { mut records, next } = reply else {
-                unreachable!("the reply to ExportRecords has records");
-            };
-            // A refused export writes nothing.
-            if let Some(header) = header.take() {
-                output.write_all(&header).await?;
-                // An empty node of an earlier release accepts only the genesis record first.
-                records.insert(1, encode_length_record(checkpoint_count));
-            }
-            for record in records.iter().filter(|record| !record.is_empty()) {
-                write_record(&mut output, record_count, record).await?;
-                record_count += 1;
-            }
-            cursor = next;
-            if cursor.is_none() {
-                write_record(&mut output, record_count, &[]).await?;
-                output.flush().await?;
-                return Ok(record_count);
-            }
-        }
-    }
-
-    /// Checks that `input` is a whole bundle: its header, the checksum of each record, and its end.
+    /// Checks that `input` is a whole bundle: its header, the checksum of each record, and its end. It needs no key.
     pub async fn verify_bundle(mut input: impl AsyncRead + Unpin) -> Result<(), BundleError> {
-        read_header(&mut input).await?;
-        let mut bundle = BundleReader {
-            input,
-            record_count: 0,
-        };
+        let header = BundleHeader::read(&mut input).await?;
+        let mut bundle = BundleReader::new_without_decryption(input, &header);
         while bundle.read_record().await?.is_some() {}
         Ok(())
     }
@@ -182,7 +130,7 @@ impl Node {
     /// skipped, so a repeated or interrupted import is harmless.
     pub async fn import_bundle(&self, input: impl AsyncRead + Unpin) -> Result<u64, BundleError> {
         self.send_request(Request::AnnounceImport).await?;
-        let mut bundle = BundleReader::open(input, self.database()).await?;
+        let mut bundle = BundleReader::open(input, self).await?;
         self.send_request(Request::BeginImport).await?;
         let mut deferred_batches = RecordStack::new(self.data_path());
         let (mut bundle_checkpoint_count, mut backfills) = (0, RecordStack::new(self.data_path()));
@@ -280,17 +228,15 @@ impl Node {
         }
     }
 
-    /// Writes the bundle `input` to `output` without its unconfirmed entries.
+    /// Writes the bundle `input` to `output` without its unconfirmed entries, and decrypted with `key`.
     pub async fn copy_bundle_checkpoints(
         mut input: impl AsyncRead + Unpin,
+        key: Option<&BundleKey>,
         mut output: impl AsyncWrite + Unpin,
     ) -> Result<(), BundleError> {
-        let header = encode_header(read_header(&mut input).await?);
-        output.write_all(&header).await?;
-        let mut bundle = BundleReader {
-            input,
-            record_count: 0,
-        };
+        let header = BundleHeader::read(&mut input).await?;
+        let mut bundle = BundleReader::new(input, &header, key)?;
+        (output.write_all(&BundleHeader::new_unencrypted(header.database).encode())).await?;
         let mut record_count = 0;
         while let Some(record) = bundle.read_record().await? {
             if !matches!(Message::decode(&record), Ok(Message::Batch(_))) {
@@ -334,115 +280,12 @@ fn is_lost_by_exporter(result: &Result<Reply, NodeError>, is_chain_imported: boo
     is_lost
 }
 
-/// Reads the records of a bundle.
-pub(crate) struct BundleReader<R> {
-    input: R,
-    record_count: u64,
-}
-
-impl<R: AsyncRead + Unpin> BundleReader<R> {
-    /// Reads the header, which must name `database`.
-    pub async fn open(mut input: R, database: DatabaseId) -> Result<Self, BundleError> {
-        let actual = read_header(&mut input).await?;
-        if actual != database {
-            return Err(BundleError::Database {
-                expected: database,
-                actual,
-            });
-        }
-        Ok(Self {
-            input,
-            record_count: 0,
-        })
-    }
-
-    /// The next record that has data of the database, or `None` at the bundle's end.
-    pub async fn read_record(&mut self) -> Result<Option<Vec<u8>>, BundleError> {
-        loop {
-            match self.read_any_record().await? {
-                Some(record) if decode_length_record(&record).is_some() => {}
-                record => return Ok(record),
-            }
-        }
-    }
-
-    /// Unlike [`Self::read_record`], it also returns a record with the stated length.
-    async fn read_any_record(&mut self) -> Result<Option<Vec<u8>>, BundleError> {
-        let record = read_record(&mut self.input, self.record_count).await?;
-        self.record_count += u64::from(!record.is_empty());
-        Ok(Some(record).filter(|record| !record.is_empty()))
-    }
-}
-
 /// A bundle of one batch, with which a program that signs entries itself can submit them to a node.
 pub async fn encode_bundle(database: DatabaseId, batch: &Batch) -> Vec<u8> {
-    let mut output = encode_header(database);
+    let mut output = BundleHeader::new_unencrypted(database).encode();
     for (index, record) in (0..).zip([&encode_batch_record(batch)[..], &[]]) {
         let result = write_record(&mut output, index, record).await;
         result.expect("a vector accepts every write");
     }
     output
-}
-
-/// Returns the database that the header names.
-async fn read_header(input: &mut (impl AsyncRead + Unpin)) -> Result<DatabaseId, BundleError> {
-    let mut magic = [0; MAGIC.len()];
-    if input.read_exact(&mut magic).await.is_err() || magic != MAGIC {
-        return Err(BundleError::NotABundle);
-    }
-    match input.read_u8().await? {
-        FORMAT_VERSION => {}
-        version => return Err(BundleError::Version(version)),
-    }
-    let mut database = DatabaseId::default();
-    input.read_exact(&mut database.0).await?;
-    Ok(database)
-}
-
-fn encode_header(database: DatabaseId) -> Vec<u8> {
-    [&MAGIC[..], &[FORMAT_VERSION], &database.0].concat()
-}
-
-async fn write_record(
-    output: &mut (impl AsyncWrite + Unpin),
-    index: u64,
-    record: &[u8],
-) -> io::Result<()> {
-    output.write_u32_le(record.len() as u32).await?;
-    output
-        .write_u64_le(xxh3_64_with_seed(record, index))
-        .await?;
-    output.write_all(record).await
-}
-
-async fn read_record(
-    input: &mut (impl AsyncRead + Unpin),
-    index: u64,
-) -> Result<Vec<u8>, BundleError> {
-    let length = input.read_u32_le().await? as usize;
-    let checksum = input.read_u64_le().await?;
-    if length > MAX_MESSAGE_BYTES {
-        return Err(BundleError::Damaged(index));
-    }
-    let mut record = vec![0; length];
-    input.read_exact(&mut record).await?;
-    if xxh3_64_with_seed(&record, index) != checksum {
-        return Err(BundleError::Damaged(index));
-    }
-    Ok(record)
-}
-
-/// Checks that the records which `input` starts with are written back as the same bytes.
-#[cfg(feature = "fuzzing")]
-pub async fn check_bundle_framing(input: &[u8]) {
-    let (mut rest, mut output) = (input, Vec::new());
-    for index in 0.. {
-        let Ok(record) = read_record(&mut rest, index).await else {
-            break;
-        };
-        write_record(&mut output, index, &record)
-            .await
-            .expect("a vector accepts every write");
-    }
-    assert!(input.starts_with(&output));
 }

@@ -74,10 +74,17 @@ mod view_load;
 mod waivers;
 
 #[cfg(feature = "fuzzing")]
-pub use {bundle::check_bundle_framing, invitation::check_invitation, recovery::decode_slices};
+pub use {
+    bundle::framing::{build_encryption_seeds, check_bundle_encryption, check_bundle_framing},
+    invitation::check_invitation,
+    recovery::decode_slices,
+};
 
 pub use budget::{DemandGuard, ParseBudgetError, UplinkBudget};
-pub use bundle::{BundleError, encode_bundle};
+pub use bundle::{
+    BundleError, BundleHeader, BundleKey, BundleKeys, BundleRecipient, ExportOptions,
+    ParseKeyError, encode_bundle,
+};
 pub use decisions::is_decided;
 pub use directory::{DataDirectory, is_valid_token};
 pub use erasure::{Erasure, Inventory};

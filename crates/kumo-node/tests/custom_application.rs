@@ -425,10 +425,16 @@ async fn a_batch_of_a_forgotten_log_does_not_keep_an_import_from_storing_later_c
     let paths = ["old.kumo", "new.kumo"].map(|name| root.path().join(name));
     let (mut new_bundle, mut backup) = (Vec::new(), Vec::new());
     hub.export_bundle(None, &mut new_bundle).await.unwrap();
+    let header = kumo_node::BundleHeader::read(&mut &new_bundle[..]).await;
+    let key = hub
+        .decrypt_bundle_keys(&header.unwrap())
+        .unwrap()
+        .map(|keys| keys.key);
+    let bundles = [(paths[0].clone(), None), (paths[1].clone(), key)];
     hub.shutdown().await.unwrap();
     std::fs::write(&paths[0], old_bundle).unwrap();
     std::fs::write(&paths[1], new_bundle).unwrap();
-    Node::concatenate_bundles(&paths, &mut backup)
+    Node::concatenate_bundles(&bundles, 0, &mut backup)
         .await
         .unwrap();
     let device = Node::start(&directory, VersionedApplication(2), Default::default()).unwrap();

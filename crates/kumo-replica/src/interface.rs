@@ -337,6 +337,8 @@ pub enum Reply {
         records: Vec<Bytes>,
         /// Continues the export, unless it is complete.
         next: Option<ExportCursor>,
+        /// The state after the node's last checkpoint.
+        chain: Box<kumo_chain::ChainState>,
     },
     /// A record of a bundle is stored.
     Imported {

@@ -2,6 +2,7 @@
 
 mod backups;
 mod deployment;
+mod encrypted_bundles;
 mod following;
 mod gateways;
 mod merged_members;

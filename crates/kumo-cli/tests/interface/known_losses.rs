@@ -431,7 +431,7 @@ fn no_bundle_finishes_the_import_of_a_truncated_file_that_states_no_length() {
     let (mut hub, [path, old_path, truncated_path]) = start_wiped_hub_with_bundles();
     // An earlier release wrote no length record, which this copy omits too.
     let (backup, mut content) = (fs::read(&path).unwrap(), Vec::new());
-    let copy = kumo_node::Node::copy_bundle_checkpoints(&backup[..], &mut content);
+    let copy = kumo_node::Node::copy_bundle_checkpoints(&backup[..], None, &mut content);
     tokio::runtime::Runtime::new()
         .unwrap()
         .block_on(copy)

@@ -7,18 +7,19 @@ use kumo_sync::replication::Message;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 
 use super::{
-    BundleError, BundleReader, encode_header, encode_length_record, read_header, write_record,
+    BundleError, BundleHeader, BundleKey, BundleReader, encode_length_record, write_record,
 };
 use crate::Node;
 
 impl Node {
     /// Checks `input` like [`verify_bundle`](Self::verify_bundle). Returns the index and the hash of its first and of
-    /// its last checkpoint, if it has any.
+    /// its last checkpoint, if it has any. An encrypted bundle needs its `key`.
     pub async fn find_bundle_checkpoints(
         input: impl AsyncRead + Unpin,
+        key: Option<&BundleKey>,
     ) -> Result<Option<[(u64, Hash); 2]>, BundleError> {
         let (mut first, mut last) = (None, None);
-        Self::visit_bundle_checkpoints(input, |index, hash| {
+        Self::visit_bundle_checkpoints(input, key, |index, hash| {
             last = Some((index, hash));
             first = first.or(last);
         })
@@ -30,13 +31,11 @@ impl Node {
     /// before the first error to `visit`.
     pub async fn visit_bundle_checkpoints(
         mut input: impl AsyncRead + Unpin,
+        key: Option<&BundleKey>,
         mut visit: impl FnMut(u64, Hash),
     ) -> Result<(), BundleError> {
-        read_header(&mut input).await?;
-        let mut bundle = BundleReader {
-            input,
-            record_count: 0,
-        };
+        let header = BundleHeader::read(&mut input).await?;
+        let mut bundle = BundleReader::new(input, &header, key)?;
         while let Some(record) = bundle.read_record().await? {
             let message = Message::decode_within(&record, MemoryLimit::Unlimited);
             if let Message::Checkpoints(items) =
@@ -50,34 +49,24 @@ impl Node {
         Ok(())
     }
 
-    /// Writes the bundles at `paths` to `output` as one, so that an import is complete only after the last.
+    /// Writes `bundles`, each a path and its key, to `output` as one that is not encrypted. An import is then complete only
+    /// after the last. If it fails, a hub that has lost data accepts no bundle that is shorter than `checkpoint_count` instead.
     /// An error comes with the index of the path at which it occurred.
     pub async fn concatenate_bundles(
-        paths: &[PathBuf],
-        output: impl AsyncWrite + Unpin,
-    ) -> Result<(), (usize, BundleError)> {
-        Self::concatenate_bundles_with_length(paths, 0, output).await
-    }
-
-    /// Like [`concatenate_bundles`](Self::concatenate_bundles), for a series that is known to reach `checkpoint_count`.
-    /// If its import fails, a hub that has lost data then accepts no shorter bundle instead.
-    pub async fn concatenate_bundles_with_length(
-        paths: &[PathBuf],
+        bundles: &[(PathBuf, Option<BundleKey>)],
         checkpoint_count: u64,
         mut output: impl AsyncWrite + Unpin,
     ) -> Result<(), (usize, BundleError)> {
         let mut record_count = 0;
-        for (index, path) in paths.iter().enumerate() {
+        for (index, (path, key)) in bundles.iter().enumerate() {
             let copy_records = async {
                 let mut input = tokio::fs::File::open(path).await?;
-                let header = encode_header(read_header(&mut input).await?);
+                let header = BundleHeader::read(&mut input).await?;
+                let mut bundle = BundleReader::new(input, &header, key.as_ref())?;
                 if index == 0 {
-                    output.write_all(&header).await?;
+                    (output.write_all(&BundleHeader::new_unencrypted(header.database).encode()))
+                        .await?;
                 }
-                let mut bundle = BundleReader {
-                    input,
-                    record_count: 0,
-                };
                 while let Some(record) = bundle.read_any_record().await? {
                     write_record(&mut output, record_count, &record).await?;
                     record_count += 1;
@@ -87,7 +76,7 @@ impl Node {
                         record_count += 1;
                     }
                 }
-                if index + 1 == paths.len() {
+                if index + 1 == bundles.len() {
                     write_record(&mut output, record_count, &[]).await?;
                 }
                 Ok(output.flush().await?)

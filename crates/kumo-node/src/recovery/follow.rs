@@ -107,7 +107,13 @@ pub async fn follow_chain(
         let counts = match is_empty {
             true => UnmergedCounts::default(),
             false => {
-                own.save_bundle(shared_count, &bundle_path).await?;
+                // The chosen chain's hubs may be no members of this one. The file stays beside the unencrypted data.
+                let options = crate::ExportOptions {
+                    first_checkpoint: shared_count,
+                    encrypts: Some(false),
+                    ..Default::default()
+                };
+                own.save_bundle(options, &bundle_path).await?;
                 look_up_retired_logs((&own, &bundle_path), &chosen, &mut chain).await?;
                 count_unmerged_writes(&own, &chain, &bundle_path).await?
             }
@@ -439,7 +445,7 @@ async fn read_exported_position(node: &Node) -> Result<Option<ChainPosition>, Re
             starts_at_view: false,
         };
         let (records, next) = match node.send_request(request).await {
-            Ok(Reply::Records { records, next }) => (records, next),
+            Ok(Reply::Records { records, next, .. }) => (records, next),
             Ok(_) => unreachable!("the reply to ExportRecords has records"),
             // The node has no chain.
             Err(NodeError::Request(RequestError::CatchingUp)) => return Ok(None),
@@ -551,7 +557,7 @@ async fn visit_slices(
     let file = tokio::fs::File::open(path)
         .await
         .map_err(SetupError::for_file(path))?;
-    let mut bundle = BundleReader::open(file, own.database()).await?;
+    let mut bundle = BundleReader::open(file, own).await?;
     let mut writers = BTreeMap::new();
     while let Some(record) = bundle.read_record().await? {
         // This node has just exported the record.

@@ -39,7 +39,7 @@ pub async fn export_without_key(
             .map_err(SetupError::for_file(copy.path()))?;
         let copy = copy.clone().with_run_mode(RunMode::Download);
         let node = Node::start_with(&copy, identity, Arc::new(application), settings, 0)?;
-        let result = node.save_bundle(None, output_path).await;
+        let result = node.save_bundle(Default::default(), output_path).await;
         node.shutdown().await?;
         result
     }

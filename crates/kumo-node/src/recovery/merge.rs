@@ -77,7 +77,7 @@ impl Node {
         allows_missing: bool,
     ) -> Result<MergeSummary, RecoveryError> {
         let input = self.stage_bundle(input).await?;
-        let mut bundle = BundleReader::open(input, self.database()).await?;
+        let mut bundle = BundleReader::open(input, self).await?;
         let takeovers = self.settings().accepted_takeovers.clone();
         let mut reader = LostChainReader::new(takeovers, read_merged_prefixes(self.data_path()));
         reader.set_allows_missing(allows_missing);

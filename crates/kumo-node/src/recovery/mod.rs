@@ -96,15 +96,15 @@ pub enum RecoveryError {
 }
 
 impl Node {
-    /// Writes the bundle from `first_checkpoint` on to a private, durable file. Returns the number of records.
+    /// Writes a bundle to a private, durable file. Returns the number of records.
     async fn save_bundle(
         &self,
-        first_checkpoint: Option<u64>,
+        options: crate::ExportOptions,
         path: &Path,
     ) -> Result<u64, RecoveryError> {
         let file = kumo_platform::create_private_file(path).map_err(SetupError::for_file(path))?;
         let mut file = tokio::fs::File::from_std(file);
-        let record_count = self.export_bundle(first_checkpoint, &mut file).await?;
+        let record_count = self.export_bundle_with(options, &mut file).await?;
         file.sync_all().await.map_err(SetupError::for_file(path))?;
         Ok(record_count)
     }

@@ -130,7 +130,7 @@ impl Node {
         &self,
         input: impl AsyncRead + Unpin,
     ) -> Result<(), RecoveryError> {
-        let mut bundle = BundleReader::open(input, self.database()).await?;
+        let mut bundle = BundleReader::open(input, self).await?;
         let (view, mut uses) = (self.read_view(ViewKind::Confirmed)?, NameUses::default());
         // The merge stops at the same invalid record, and reports it.
         while let Ok(Some(record)) = bundle.read_record().await

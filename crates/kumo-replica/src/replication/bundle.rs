@@ -249,6 +249,7 @@ pub(crate) fn export_records(
                     return Ok(Reply::Records {
                         records,
                         next: None,
+                        chain: Box::new(chain),
                     });
                 }
             }
@@ -258,6 +259,7 @@ pub(crate) fn export_records(
     Ok(Reply::Records {
         records,
         next: Some(cursor),
+        chain: Box::new(chain),
     })
 }
 

@@ -220,7 +220,7 @@ impl Cluster {
                 first_checkpoint: None,
                 starts_at_view: false,
             };
-            let Ok(Reply::Records { records, next }) = self.run_command(node, request)? else {
+            let Ok(Reply::Records { records, next, .. }) = self.run_command(node, request)? else {
                 return Ok(Vec::new());
             };
             for record in records {

@@ -1,15 +1,13 @@
 //! A backup directory: bundles of which each continues the previous one.
 
-use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, ensure};
-use kumo_node::{BundleError, Node};
-use reqwest::{Body, Method};
+use kumo_node::{BundleError, BundleKey, Node};
 use serde::de::DeserializeOwned;
-use tokio_util::io::ReaderStream;
 
-use super::{BUFFER_BYTES, download_bundle};
+use super::keys::{find_key, find_last_key};
+use super::{BUFFER_BYTES, ExportRequest, download_bundle, import_series};
 use crate::client::Client;
 
 /// Overlapping exports would give two bundles one number.
@@ -61,8 +59,21 @@ fn list_increments(directory: &Path) -> Result<Vec<Increment>> {
     Ok(increments)
 }
 
+/// Returns the paths of the bundles of `directory`, oldest first.
+pub(super) fn list_paths(directory: &Path) -> Result<Vec<PathBuf>> {
+    let increments = list_increments(directory)?;
+    Ok(increments
+        .iter()
+        .map(|increment| directory.join(increment.format_name()))
+        .collect())
+}
+
 /// Adds a bundle with the data that `directory` lacks. Returns its path and its size.
-pub(super) async fn export_increment(client: &Client, directory: &Path) -> Result<(PathBuf, u64)> {
+pub(super) async fn export_increment(
+    client: &Client,
+    directory: &Path,
+    mut request: ExportRequest<'_>,
+) -> Result<(PathBuf, u64)> {
     let lock_file = std::fs::File::create(directory.join(LOCK_FILE_NAME))?;
     lock_file
         .try_lock()
@@ -78,15 +89,16 @@ pub(super) async fn export_increment(client: &Client, directory: &Path) -> Resul
         })?;
     }
     let previous = increments.last();
-    let file = download_bundle(
-        client,
-        directory,
-        previous.map(|previous| previous.last_index),
-        false,
-    )
-    .await?;
+    request.from_checkpoint = previous.map(|previous| previous.last_index);
+    // The last bundle must decrypt the whole series, since the members at earlier exports may be gone.
+    request.previous_key = find_last_key(client, &list_paths(directory)?).await.map_err(|error| {
+        anyhow!("cannot decrypt the last bundle, so export once on an older hub, or to an empty directory: {error:#}")
+    })?;
+    let file = download_bundle(client, directory, &request).await?;
+    let key = find_key(client, file.path()).await?;
     let checkpoints =
-        Node::find_bundle_checkpoints(tokio::fs::File::from_std(file.reopen()?)).await?;
+        Node::find_bundle_checkpoints(tokio::fs::File::from_std(file.reopen()?), key.as_ref())
+            .await?;
     let [(first_index, first_hash), (last_index, last_hash)] =
         checkpoints.context("the node stores no checkpoint yet; export to a file instead")?;
     ensure!(
@@ -116,28 +128,10 @@ pub(super) async fn export_increment(client: &Client, directory: &Path) -> Resul
 pub(super) async fn import_increments<T: DeserializeOwned>(
     client: &Client,
     directory: &Path,
+    secret: Option<&BundleKey>,
 ) -> Result<T> {
     let increments = list_increments(directory)?;
-    let paths = Vec::from_iter(
-        increments
-            .iter()
-            .map(|increment| directory.join(increment.format_name())),
-    );
     let last = (increments.last()).context("it is a directory without an incremental backup")?;
     let checkpoint_count = last.last_index.saturating_add(1);
-    let (writer, reader) = tokio::io::duplex(BUFFER_BYTES);
-    let body = Body::wrap_stream(ReaderStream::with_capacity(reader, BUFFER_BYTES));
-    let upload = client.fetch_json(client.build_request(Method::POST, "/v1/bundle").body(body));
-    let copy = async {
-        match Node::concatenate_bundles_with_length(&paths, checkpoint_count, writer).await {
-            // The response says why the node stopped reading.
-            Err((_, BundleError::Io(error))) if error.kind() == ErrorKind::BrokenPipe => Ok(()),
-            result => {
-                result.map_err(|(index, error)| anyhow!("{}: {error}", paths[index].display()))
-            }
-        }
-    };
-    // After a damaged file, the upload still ends, so that the node learns how long the series is.
-    let (copy_result, response) = tokio::join!(copy, upload);
-    copy_result.and(response)
+    import_series(client, list_paths(directory)?, checkpoint_count, secret).await
 }

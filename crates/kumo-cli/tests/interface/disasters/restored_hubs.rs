@@ -113,7 +113,14 @@ fn connect_as_device(
     checkpoint_count: u64,
 ) -> (MockPeer, bytes::Bytes) {
     let (mut last_hash, mut batches) = (Hash::default(), Vec::new());
-    for message in read_messages(&export_bundle(device)) {
+    let path = device
+        .get_path("messages.kumo")
+        .to_str()
+        .unwrap()
+        .to_owned();
+    fs::remove_file(&path).ok();
+    device.run_json(&["bundle", "export", &path, "--no-encryption"]);
+    for message in read_messages(&path) {
         match message {
             Message::Checkpoints(items) => {
                 if let Some(item) = items
