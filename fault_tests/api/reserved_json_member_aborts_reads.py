@@ -107,7 +107,7 @@ def build_bundle(device):
     operation = {"type": "kv.put", "key": "k", "value": {"#serde_json::private::RawValue": 1}}
     status_code, receipt = device.send_request("POST", "/v1/operations", operation)
     assert status_code == 200, receipt
-    bundle, offset = device.send_request("GET", "/v1/bundle")[1], 41
+    bundle, offset = device.send_request("GET", "/v1/bundle?encrypt=false")[1], 41
     device.stop_process()
     while length := struct.unpack_from("<I", bundle, offset)[0]:
         record, offset = bytearray(bundle[offset + 12 : offset + 12 + length]), offset + 12 + length

@@ -35,7 +35,7 @@ def check_backlog(cluster):
     wait_until(lambda: tablet.get_status()["confirmed_length"] > position, "the imported checkpoints")
     write = tablet.send_value("second")[1]
 
-    batch = read_last_batch(tablet.send_request("GET", "/v1/bundle")[1])
+    batch = read_last_batch(tablet.send_request("GET", "/v1/bundle?encrypt=false")[1])
     if batch[:2] != b"\1\1" or batch[RUN_COUNT_OFFSET] != 2:
         raise RuntimeError("expected a batch with one group of two runs")
     if not IS_CONTROL:

@@ -149,7 +149,7 @@ pub(crate) async fn import_bundle(
     }))
 }
 
-/// Returns the key of an encrypted bundle, if this node is one of its recipients. The body is the bundle or its header.
+/// Returns the key of an encrypted bundle, if this node or one of its peers is a recipient. The body is the bundle or its header.
 #[utoipa::path(post, path = "/v1/bundle-key", request_body(content_type = "application/octet-stream"),
     responses((status = 200, description = "The key", body = KeyItem)))]
 pub(crate) async fn decrypt_bundle_key(
@@ -159,7 +159,7 @@ pub(crate) async fn decrypt_bundle_key(
     let mut reader = StreamReader::new(body.into_data_stream().map_err(io::Error::other));
     let header = BundleHeader::read(&mut reader).await;
     let _ = tokio::io::copy_buf(&mut reader, &mut tokio::io::sink()).await;
-    let keys = (state.node.decrypt_bundle_keys(&header?)?)
+    let keys = (state.node.decrypt_bundle_keys(&header?).await?)
         .ok_or_else(|| ApiError::bad_request("the bundle is not encrypted, so it needs no key"))?;
     Ok(Json(KeyItem {
         key: keys.key.expose_text(),

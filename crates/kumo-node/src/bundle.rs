@@ -6,6 +6,7 @@ mod encryption;
 mod export;
 pub(crate) mod framing;
 mod increments;
+mod key_query;
 mod record_stack;
 mod stated_length;
 
@@ -50,8 +51,8 @@ pub enum BundleError {
     },
     /// The bundle is encrypted, and not to this node.
     #[error(
-        "the bundle is encrypted to the members that its exporter knew, and this node was not one of them; export it again \
-         with --recipient and this node's public key, or run `kumo bundle key` on such a member and import with --key-file"
+        "the bundle is encrypted to the members that its exporter knew, and this node was not one of them; connect it to a hub, \
+         export again with --recipient and this node's public key, or run `kumo bundle key` on such a member and import with --key-file"
     )]
     NotRecipient,
     /// The input ends before the bundle does.

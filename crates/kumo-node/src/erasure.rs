@@ -26,6 +26,8 @@ const ADDRESS_FORMAT: u8 = 2;
 const ADDRESS_RESPONSE_PREFIX: &[u8] = b"addresses";
 /// The format byte of the credential of a device that may have tried to join before. Release 0.3.0 refuses it as an unknown token.
 pub(crate) const REPEATED_JOIN_FORMAT: u8 = 3;
+/// The format byte of an age file with the key of a bundle. The response is that key.
+pub(crate) const BUNDLE_KEY_FORMAT: u8 = 4;
 /// The most keys in one address query, which keeps its response within the size of an enrolment message.
 const MAX_ADDRESS_COUNT: usize = 7;
 /// The most linked peers that one round asks for addresses.
@@ -36,7 +38,7 @@ const COPIED_RESPONSE: &[u8] = b"copied";
 const MAX_END_COUNT: usize = 16;
 /// The name of `data/` from the decision on. The emptied directory stays.
 const ERASED_DIRECTORY: &str = "erased";
-const ADDRESS_FILE: &str = "addresses";
+pub(crate) const ADDRESS_FILE: &str = "addresses";
 const MIN_QUERY_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_QUERY_INTERVAL: Duration = Duration::from_secs(300);
 
@@ -244,6 +246,7 @@ impl Node {
                 let keys: Vec<_> = codec::decode("address query", bytes).ok()?;
                 node.encode_hub_addresses(sender, &keys)
             }
+            (&BUNDLE_KEY_FORMAT, age_file) => node.answer_key_query(sender, age_file),
             _ => None,
         });
         response.await.ok().flatten().unwrap_or_default()

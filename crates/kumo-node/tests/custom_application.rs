@@ -428,6 +428,7 @@ async fn a_batch_of_a_forgotten_log_does_not_keep_an_import_from_storing_later_c
     let header = kumo_node::BundleHeader::read(&mut &new_bundle[..]).await;
     let key = hub
         .decrypt_bundle_keys(&header.unwrap())
+        .await
         .unwrap()
         .map(|keys| keys.key);
     let bundles = [(paths[0].clone(), None), (paths[1].clone(), key)];

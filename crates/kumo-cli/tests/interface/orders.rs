@@ -27,7 +27,15 @@ fn read_order(node: &TestNode, site: &str) -> Value {
 
 fn send_bundle(source: &TestNode, target: &TestNode) {
     let path = source.get_path("bundle");
-    source.run_json(&["bundle", "export", path.to_str().unwrap()]);
+    // The source may have lost its link before the target was enrolled.
+    let recipient = target.identity["public_key"].as_str().unwrap();
+    source.run_json(&[
+        "bundle",
+        "export",
+        path.to_str().unwrap(),
+        "--recipient",
+        recipient,
+    ]);
     target.run_json(&["bundle", "import", path.to_str().unwrap()]);
 }
 
@@ -176,7 +184,7 @@ fn the_commands_order_approve_pick_and_ship_in_parts_without_a_link() {
     };
     assert_eq!(
         run_text(&camp, "order suggest --site=camp --days=20 --csv", ""),
-        "\u{feff}item,quantity\r\nrice,180\r\n"
+        "\u{feff}\"item\",\"quantity\"\n\"rice\",180\n"
     );
     for _ in 0..2 {
         run_text(
@@ -220,7 +228,10 @@ fn the_commands_order_approve_pick_and_ship_in_parts_without_a_link() {
         json!([{"item": "rice", "lot": "A", "quantity": 10}, {"item": "rice", "lot": "B", "quantity": 20}])
     );
     let picks = run_text(&depot, &format!("order pick {name} --csv"), "");
-    assert_eq!(picks, "\u{feff}item,lot,quantity\r\nrice,A,70\r\n");
+    assert_eq!(
+        picks,
+        "\u{feff}\"item\",\"lot\",\"quantity\"\n\"rice\",\"A\",70\n"
+    );
     let command = format!(
         "waybill send - --site=depot --to=camp --completed --order={}",
         orders[0]["order"].as_str().unwrap()

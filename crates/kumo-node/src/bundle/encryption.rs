@@ -17,9 +17,9 @@ use serde::{Deserialize, Serialize};
 
 const RECIPIENT_PREFIX: Hrp = Hrp::parse_unchecked("age");
 const SECRET_KEY_PREFIX: Hrp = Hrp::parse_unchecked("AGE-SECRET-KEY-");
-/// The recipients of one age file. A reader tries each, and age parses a header in quadratic time.
-const GROUP_LENGTH: usize = 32;
-/// The header of an age file with that many recipients is shorter.
+/// The recipients of one age file. That file fits in one enrolment message.
+const GROUP_LENGTH: usize = 12;
+/// The header of an age file with that many recipients is shorter. age parses a header in quadratic time.
 const MAX_AGE_HEADER_BYTES: usize = 4 << 10;
 /// What encryption adds at most to the largest record.
 pub(super) const MAX_OVERHEAD_BYTES: usize = 16 << 10;
@@ -89,7 +89,7 @@ impl BundleKey {
         age::decrypt(&self.0, age_file).ok()
     }
 
-    fn decrypt_text(&self, age_file: &[u8]) -> Option<String> {
+    pub(super) fn decrypt_text(&self, age_file: &[u8]) -> Option<String> {
         String::from_utf8(self.decrypt_record(age_file)?).ok()
     }
 }
@@ -177,12 +177,23 @@ impl KeyTable {
         }
     }
 
+    fn find_file(&self, recipient: BundleRecipient) -> Option<&[u8]> {
+        let group = (self.groups.iter()).rfind(|group| group.first_recipient <= recipient)?;
+        Some(&group.age_file)
+    }
+
+    /// Returns the only age file that the member with `key` may be able to decrypt.
+    pub(super) fn find_member_file(&self, key: &PublicKey) -> Option<&[u8]> {
+        self.find_file(BundleRecipient::from_member_key(key)?)
+    }
+
     /// Returns `None` unless `secret` is the bundle's key or a recipient's.
     pub(super) fn decrypt_keys(&self, secret: &BundleKey) -> Option<BundleKeys> {
         let recipient = BundleRecipient::parse_age_key(&secret.0.to_public().to_string())?;
-        let group = (self.groups.iter()).rfind(|group| group.first_recipient <= recipient);
-        let key = (group.and_then(|group| secret.decrypt_text(&group.age_file)?.parse().ok()))
-            .unwrap_or_else(|| secret.clone());
+        let key = (self
+            .find_file(recipient)
+            .and_then(|file| secret.decrypt_text(file)?.parse().ok()))
+        .unwrap_or_else(|| secret.clone());
         let previous_key = key.decrypt_text(&self.previous_key)?.parse().ok();
         Some(BundleKeys { key, previous_key })
     }
@@ -222,6 +233,7 @@ mod tests {
                 "member {index}"
             );
         }
+        assert!(table.groups[0].age_file.len() < kumo_transport::MAX_ENROLMENT_BYTES - 256);
         assert!(table.decrypt_keys(&keys.key).is_some());
         assert!(table.decrypt_keys(&keys.previous_key.unwrap()).is_none());
     }

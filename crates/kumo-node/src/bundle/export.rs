@@ -148,16 +148,4 @@ impl Node {
         });
         Ok(table.await?)
     }
-
-    /// Returns the keys of the bundle with `header`, or `None` if that is not encrypted.
-    pub fn decrypt_bundle_keys(
-        &self,
-        header: &BundleHeader,
-    ) -> Result<Option<BundleKeys>, BundleError> {
-        header.check_database(self.database())?;
-        match header.decrypt_keys(&BundleKey::from_keypair(self.keypair())) {
-            None if header.is_encrypted() => Err(BundleError::NotRecipient),
-            keys => Ok(keys),
-        }
-    }
 }

@@ -94,15 +94,11 @@ pub(crate) struct BundleReader<R> {
 }
 
 impl<R: AsyncRead + Unpin> BundleReader<R> {
-    /// Reads the header, which must name the database of `node`. An encrypted bundle must be for that node.
+    /// Reads the header, which must name the database of `node`.
     pub async fn open(mut input: R, node: &Node) -> Result<Self, BundleError> {
         let header = BundleHeader::read(&mut input).await?;
-        header.check_database(node.database())?;
-        Self::new(
-            input,
-            &header,
-            Some(&BundleKey::from_keypair(node.keypair())),
-        )
+        let keys = node.decrypt_bundle_keys(&header).await?;
+        Self::new(input, &header, keys.as_ref().map(|keys| &keys.key))
     }
 
     /// `input` follows `header`. An encrypted bundle needs `secret`.

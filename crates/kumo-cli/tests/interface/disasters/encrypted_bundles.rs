@@ -88,6 +88,24 @@ fn a_bundle_is_not_encrypted_to_hubs_alone_or_beside_release_0_4_0() {
 }
 
 #[test]
+fn a_later_member_gets_the_key_from_its_hub_and_a_removed_one_does_not() {
+    let hub = start_hub();
+    let mut isolated = hub.start_member("isolated", &["writer"]);
+    isolated.disconnect();
+    isolated.write(build_issue("north", ITEM, 1));
+    let (path, _) = export_with(&isolated, "bundle", &[]);
+    let [mut later, removed] = ["later", "removed"].map(|name| hub.start_member(name, &["writer"]));
+    removed.run_json(&["bundle", "key", &path]);
+    hub.run_json(&["member", "remove", "removed"]);
+    assert_not_recipient(&removed, &path);
+    later.disconnect();
+    assert_not_recipient(&later, &path);
+    later.reconnect(&hub);
+    later.run_json(&["bundle", "import", &path]);
+    wait_for_quantity(&hub, 39);
+}
+
+#[test]
 fn a_recipient_needs_no_membership() {
     let hub = start_hub();
     let [named, other] = [(); 2].map(|()| start_outsider(&hub));
