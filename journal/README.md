@@ -88,6 +88,7 @@ directory and give it a line here. `scripts/check_links.py` checks that.
 - [Snapshots](views/snapshots.md): catching up without a replay
 - [Sending only the rows that changed](views/snapshot-rows.md)
 - [Installing a snapshot while it downloads](views/snapshot-installation.md)
+- [Encrypted bundles](views/encrypted-bundles.md): who can read a courier's file, and a backup that outlasts the hubs
 - [Counting bytes, and views in bundles](views/bytes-and-bundles.md): snapshots and pruning with large values, and starting a device from a file
 - [Catching up with a large view](views/large-snapshots.md)
 - [Interrupted downloads and full disks](views/interrupted-downloads.md)
@@ -119,6 +120,7 @@ directory and give it a line here. `scripts/check_links.py` checks that.
 - [Version 4 of the ledger's rules](ledger/ledger-rules-4.md)
 - [Ledger rules 5](ledger/ledger-rules-5.md)
 - [The bytes of rules version 5](ledger/rules-5-bytes.md)
+- [Equal parts, and decisions beside a closure](ledger/equal-parts.md): why no rule can tell two halves from one half recorded twice
 - [Ledger rules 7](ledger/rules-7.md): parts, closed shipments, patches and orders
 - [Legacy rows](ledger/legacy-rows.md): rows that history does not determine
 - [Periods and garbage collection](ledger/periods.md)

@@ -84,7 +84,7 @@ def age_database(root, backup_directory):
     )
     wait_until(lambda: run_on_hub("status")["checkpoint_count"] > 10, "the first process starts")
     if not IS_CONTROL:
-        export_increment = lambda: Path(run_on_hub("bundle", "export", backup_directory)["file"])
+        export_increment = lambda: Path(run_on_hub("bundle", "export", backup_directory, "--no-encryption")["file"])
         wait_until(
             lambda: count_batch_bytes(export_increment()) > 10_000,
             "an increment with the unconfirmed entries of process starts",

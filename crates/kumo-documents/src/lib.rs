@@ -4,6 +4,7 @@
 //! it. The caller reviews those, and saves them as any other write.
 
 pub mod amendment;
+pub mod enrolment;
 pub mod forecast;
 pub mod import;
 mod lists;

@@ -19,6 +19,16 @@ use crate::forecast::projection::{IssueRate, Projection, SECONDS_PER_DAY};
 use crate::report::{compute_remaining_seconds, list_usable_lots};
 use crate::waybill::page::{describe_site, render_document};
 
+/// The console's message key and the English text of each column of a pick list.
+const PICK_HEADINGS: [(&str, &str); 6] = [
+    ("orders:page.number", "No."),
+    ("common:item", "Item"),
+    ("orders:page.lot", "Lot"),
+    ("orders:page.expiry", "Expires"),
+    ("orders:pick", "Pick"),
+    ("orders:picked", "Picked"),
+];
+
 /// What a site should order of one item.
 #[derive(Serialize, Deserialize, ToSchema)]
 pub struct SuggestedLine {
@@ -137,23 +147,25 @@ pub fn draft_pick_list(
         missing.extend((remainder > 0).then(|| (line.item.clone(), remainder)));
     }
     let content = html! {
-        h2 { "Pick list for the order " bdi { (name) } }
-        p { "From " strong { (describe_site(rows, &from)?) } }
-        p { "To " strong { (describe_site(rows, site)?) } }
-        @if order.state == query::OrderState::Requested { p { "The order is not approved yet." } }
-        p.signature { "Picked by (name, date, signature)" }
+        h2 { span data-message="orders:page.title" { "Pick list for the order" } " " bdi { (name) } }
+        p { span data-message="orders:page.from" { "From" } " " strong { (describe_site(rows, &from)?) } }
+        p { span data-message="orders:page.to" { "To" } " " strong { (describe_site(rows, site)?) } }
+        @if order.state == query::OrderState::Requested { p data-message="orders:page.notApproved" { "The order is not approved yet." } }
+        p.signature data-message="orders:page.signature" { "Picked by (name, date, signature)" }
         table {
-            thead { tr { @for heading in ["No.", "Item", "Lot", "Expires", "Pick", "Picked"] { th { (heading) } } } }
+            thead { tr { @for (key, heading) in PICK_HEADINGS { th data-message=(key) { (heading) } } } }
             tbody { @for (index, (row, quantity)) in picks.iter().enumerate() { tr {
-                td { (index + 1) }
+                td { data value=(index + 1) { (index + 1) } }
                 td { bdi { (row.item) } " " bdi { (row.name.as_deref().filter(|name| *name != row.item).unwrap_or_default()) } }
-                td { (row.lot) }
-                td { (row.expires_on.as_deref().unwrap_or_default()) }
-                td { (quantity) }
+                td { bdi { (row.lot) } }
+                td { @if let Some(date) = &row.expires_on { time datetime=(date) { (date) } } }
+                td { data value=(quantity) { (quantity) } }
                 td {}
             } } }
         }
-        @for (item, quantity) in &missing { p { "Not in stock: " (quantity) " × " bdi { (item) } } }
+        @for (item, quantity) in &missing {
+            p { span data-message="orders:page.missing" { "Not in stock:" } " " data value=(quantity) { (quantity) } " × " bdi { (item) } }
+        }
     };
     let lines = Vec::from_iter(
         (picks.iter())

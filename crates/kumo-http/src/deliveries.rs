@@ -46,6 +46,14 @@ pub struct DeliveryNoteQuery {
     shipment: String,
 }
 
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct EqualPartFilter {
+    /// Only the parts that this site has received.
+    site: Option<String>,
+}
+
 /// The printable record of a shipment.
 #[derive(Serialize, ToSchema)]
 pub struct DeliveryNote {
@@ -91,6 +99,23 @@ pub async fn list_deliveries(
     let search = build_search(&route.site, route.shipment.as_deref(), request)?;
     let reader = read.open_view(&state).await?;
     Lengths::from(&reader).respond(read_page(&state.node, &reader, search).await?)
+}
+
+/// Lists the parts that have the same goods as a concurrent one, until a clerk says whether they repeat it.
+#[utoipa::path(get, path = "/v1/equal-parts", params(EqualPartFilter, ReadQuery, PageQuery),
+    responses((status = 200, description = "One page", body = inline(List<query::EqualPartItem>))))]
+pub async fn list_equal_parts(
+    State(state): State<ApiState>,
+    parameters: Parameters<EqualPartFilter>,
+) -> ApiResult {
+    crate::ledger::respond_with_page(&state, parameters, true, |rows, filter, request| {
+        query::list_equal_parts(
+            rows,
+            filter.site.as_deref().map(clean_name).as_deref(),
+            request,
+        )
+    })
+    .await
 }
 
 /// Returns the printable record of a shipment, with its dates, its receivers and its differences.

@@ -24,16 +24,16 @@ use super::work::Cost;
 #[serde(deny_unknown_fields)]
 pub struct InvitationRequest {
     /// The new member's name, which no current member may have.
-    name: String,
+    pub(crate) name: String,
     /// Any of `admin`, `writer` and `reader`.
     #[schema(value_type = Vec<String>, min_items = 1)]
-    roles: Vec<Role>,
+    pub(crate) roles: Vec<Role>,
     /// The sites whose stock the member may change. The node saves a `member.set_sites` with the enrolment.
-    sites: Option<Vec<String>>,
+    pub(crate) sites: Option<Vec<String>>,
     /// The site of the new device's LAN, which `link` proposes to the Android app. At most 128 bytes.
-    device_site: Option<String>,
+    pub(crate) device_site: Option<String>,
     /// How long the token is valid, up to 30 days.
-    lifetime_seconds: u64,
+    pub(crate) lifetime_seconds: u64,
 }
 
 /// A new invitation.
@@ -66,7 +66,20 @@ pub async fn post_invitation(
 ) -> ApiResult<Json<InvitationItem>> {
     let request: InvitationRequest =
         parse_json(&state.bodies.read_body(body, MAX_JSON_BYTES).await?)?;
-    let name = resolve_member_name(&state.node, &request.name);
+    let create_item = move || {
+        let mut item = create_invitation(&state.node, request)?;
+        item.qr_code_svg = kumo_documents::waybill::render_qr_svg(&item.link).ok();
+        Ok(Json(item))
+    };
+    Cost::Write.run(create_item).await
+}
+
+/// Returns the invitation without its QR code. It blocks.
+pub(crate) fn create_invitation(
+    node: &Node,
+    request: InvitationRequest,
+) -> ApiResult<InvitationItem> {
+    let name = resolve_member_name(node, &request.name);
     crate::names::check_removable_name(&name)?;
     let device_site = request.device_site.unwrap_or_default();
     if device_site.len() > MAX_SITE_BYTES {
@@ -77,20 +90,13 @@ pub async fn post_invitation(
     }
     let roles = request.roles.into_iter().collect();
     let lifetime = Duration::from_secs(request.lifetime_seconds);
-    let node = state.node.clone();
-    let (name, result) = Cost::Write
-        .run(move || {
-            let operations = Vec::from_iter(build_limit(&node, &name, request.sites)?);
-            let result = node.create_invitation_with(&name, roles, lifetime, operations);
-            Ok((name, result))
-        })
-        .await?;
-    match result {
+    let operations = Vec::from_iter(build_limit(node, &name, request.sites)?);
+    match node.create_invitation_with(&name, roles, lifetime, operations) {
         Ok(invitation) => {
             let site = String::from_iter(form_urlencoded::byte_serialize(device_site.as_bytes()));
             let link = format!("kumo://join?site={site}&token={invitation}");
-            Ok(Json(InvitationItem {
-                qr_code_svg: kumo_documents::waybill::render_qr_svg(&link).ok(),
+            Ok(InvitationItem {
+                qr_code_svg: None,
                 link,
                 token: invitation.to_string(),
                 name,
@@ -100,7 +106,7 @@ pub async fn post_invitation(
                     .iter()
                     .map(ToString::to_string)
                     .collect(),
-            }))
+            })
         }
         Err(InvitationError::Node(error)) => Err(error.into()),
         Err(error) => Err(ApiError::bad_request(error)),

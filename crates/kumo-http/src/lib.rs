@@ -10,6 +10,7 @@ pub mod clock;
 mod conflict_groups;
 mod console;
 mod deliveries;
+mod enrolment;
 mod entry_schema;
 mod error;
 mod error_codes;
@@ -155,6 +156,9 @@ fn list_routes() -> OpenApiRouter<ApiState> {
         .routes(routes!(waivers::post_waiver))
         .routes(routes!(waivers::post_range_waiver))
         .routes(routes!(invitations::post_invitation))
+        .routes(routes!(enrolment::draft_enrolment))
+        .routes(routes!(enrolment::post_invitation_sheet))
+        .routes(routes!(deliveries::list_equal_parts))
         .routes(routes!(rules::upgrade_rules))
         .routes(routes!(status::get_status))
         .routes(routes!(uplink::sync_view))

@@ -45,7 +45,7 @@ pub struct JoinArguments {
     network: NetworkArguments,
 }
 
-fn parse_seconds(text: &str) -> Result<u64> {
+pub fn parse_seconds(text: &str) -> Result<u64> {
     let units = [("s", 1), ("m", 60), ("h", 3600), ("d", 86_400)];
     let parse = |(suffix, seconds)| {
         text.strip_suffix(suffix)?

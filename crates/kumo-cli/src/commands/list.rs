@@ -65,6 +65,7 @@ pub const SHIPMENTS: List = List::new("/v1/shipments", &["shipment", "from", "to
         "dispatched_on",
         "lines",
     ]);
+pub const EQUAL_PARTS: List = List::new("/v1/equal-parts", &["shipment", "site", "id", "key"]);
 pub const ORDERS: List = List::new(
     "/v1/orders",
     &["site", "order", "from", "state", "created_at", "lines"],

@@ -9,6 +9,7 @@ mod cluster_tools;
 mod confirmer;
 mod conflicts;
 mod drafts;
+mod enrol;
 mod export;
 mod health;
 pub mod import;
@@ -45,6 +46,8 @@ pub enum Command {
     Init(init::InitArguments),
     /// Print an expiring, single-use token that enrols one new device. Run it on an admin's node.
     Invite(Connected<invite::InviteArguments>),
+    /// Add a camp's sites from a CSV file, and print one sheet of invitations for its devices. Run it on an admin's node.
+    Enrol(Connected<enrol::EnrolArguments>),
     /// Create an identity and enrol it with a token from `kumo invite`.
     Join(invite::JoinArguments),
     /// Run a node until SIGINT or SIGTERM.
@@ -80,6 +83,8 @@ pub enum Command {
     Shipments(Connected<ListArguments<list::SiteFilter>>),
     /// List a site's shipments with their dates, receivers and differences, also the closed ones.
     Deliveries(Connected<ListArguments<list::DeliveryFilter>>),
+    /// List the parts of deliveries that two devices have recorded with the same goods, and that may be a repetition.
+    EqualParts(Connected<ListArguments<list::SiteFilter>>),
     /// List the orders that a site has placed or is asked for, with their remainders.
     Orders(Connected<ListArguments<list::SiteFilter>>),
     /// Order goods, or approve, pick and ship an order.
@@ -217,6 +222,7 @@ impl Command {
             Self::ClusterTool(tool) => tool.run(is_json),
             Self::Init(arguments) => init::initialize_node(arguments, is_json),
             Self::Invite(command) => command.call(is_json, invite::print_invitation),
+            Self::Enrol(command) => command.call(is_json, enrol::enrol_devices),
             Self::Join(arguments) => block_on(invite::join_database(arguments, is_json)),
             Self::Serve(arguments) => serve::serve_node(arguments, is_json),
             Self::App(arguments) => app::run_app(arguments),
@@ -241,6 +247,7 @@ impl Command {
             Self::EarlyReceipts(command) => command.print(&list::EARLY_RECEIPTS, is_json),
             Self::Shipments(command) => command.print(&list::SHIPMENTS, is_json),
             Self::Deliveries(command) => command.print(&list::DELIVERIES, is_json),
+            Self::EqualParts(command) => command.print(&list::EQUAL_PARTS, is_json),
             Self::Orders(command) => command.print(&list::ORDERS, is_json),
             Self::Order(group) => group.call(is_json, order::run_order_command),
             Self::Losses(command) => command.print(&list::LOSSES, is_json),

@@ -14,6 +14,7 @@ mod dated_counts;
 mod delivery_records;
 mod derived_reads;
 mod disasters;
+mod enrolment;
 mod events;
 mod export;
 mod fleet;

@@ -19,7 +19,7 @@ fn build_lines(item: &str, quantity: u64) -> Value {
 
 /// Returns the state of the only order of `site`, and the figures of its first line.
 fn read_order(node: &TestNode, site: &str) -> Value {
-    let order = node.get_items(&format!("/v1/orders?site={site}"))[0].take();
+    let order = &node.get_items(&format!("/v1/orders?site={site}"))[0];
     let figures =
         ["ordered", "approved", "dispatched", "remaining"].map(|name| &order["lines"][0][name]);
     json!([order["state"], figures])

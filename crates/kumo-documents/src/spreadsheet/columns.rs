@@ -3,14 +3,17 @@
 use super::Schema;
 
 /// The aliases of each column without separators, the most specific one first.
-const ALIASES: [(&str, &str); 9] = [
+const ALIASES: [(&str, &str); 12] = [
+    ("device", "devicename tablet tabletname member name"),
+    ("site_name", "sitename campname"),
+    ("role", "roles"),
     (
         "item",
         "itemcode productcode sku code product itemname productname name",
     ),
     (
         "site",
-        "sitecode locationcode facilitycode facility warehouse sitename facilityname",
+        "sitecode locationcode facilitycode facility warehouse camp sitename facilityname",
     ),
     ("name", "itemname productname"),
     ("unit", "unitofmeasure uom"),

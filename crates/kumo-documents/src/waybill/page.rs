@@ -108,7 +108,7 @@ pub fn render_qr_svg(text: &str) -> Result<String> {
     Ok(QrCode::new(text)?.render::<svg::Color<'_>>().build())
 }
 
-fn render_qr_code(text: &str) -> Result<Html> {
+pub fn render_qr_code(text: &str) -> Result<Html> {
     let document = render_qr_svg(text)?;
     // HTML has no XML declaration.
     Ok(Html::from_already_escaped(

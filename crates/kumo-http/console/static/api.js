@@ -226,6 +226,11 @@ export function putJson(path, body) {
   });
 }
 
+/** @param {string} path @param {Blob} body */
+export function postBytes(path, body) {
+  return sendRequest(path, { method: "POST", body, signal: AbortSignal.timeout(DRAFT_TIMEOUT_MS) });
+}
+
 /** @param {string} path */
 export function deleteResource(path) {
   return sendRequest(path, { method: "DELETE", signal: AbortSignal.timeout(WRITE_TIMEOUT_MS) });

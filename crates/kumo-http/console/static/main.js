@@ -15,6 +15,7 @@ import { applyLanguage, formatMessage, formatNumber } from "./i18n.js";
 import { renderLots } from "./lots.js";
 import { isKnownName, listOwnSites, refreshNames, suggestNames, trimName } from "./names.js";
 import { renderNetwork } from "./network.js";
+import { renderOrders } from "./orders.js";
 import { renderHandoffs, renderLosses, renderRecounts, renderReservations, renderStock, renderTasks } from "./pages.js";
 import { renderPeople } from "./people.js";
 import { renderRecentWrites } from "./receipts.js";
@@ -50,6 +51,7 @@ const PAGES = [
     render: renderShipments,
     searchLabel: formatMessage("shell:itemOrWaybill"),
   },
+  { name: "orders", label: formatMessage("orders:title"), render: renderOrders, searchLabel: null },
   { name: "stocktake", label: formatMessage("shell:stocktake"), render: renderStocktake, searchLabel: null },
   { name: "lots", label: formatMessage("shell:lots"), render: renderLots, searchLabel: formatMessage("common:item") },
   {

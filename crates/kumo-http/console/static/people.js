@@ -2,7 +2,9 @@
 
 import { deleteResource, generateName, postJson, putJson, saveToken } from "./api.js";
 import { OWNER_ACCESS } from "./app.js";
+import { createBackupKeyButton } from "./backup_key.js";
 import { createActions, createButton, createElement, createName, createTable } from "./dom.js";
+import { createEnrolButton } from "./enrolment.js";
 import { createField, InputError, QUANTITY_FIELD, readFields } from "./fields.js";
 import { openListDialog } from "./history.js";
 /** @import {Field} from "./fields.js" */
@@ -116,6 +118,8 @@ function createOwnerButtons(isAdmin) {
       },
     ),
     isAdmin ? createInviteButton() : "",
+    isAdmin ? createEnrolButton() : "",
+    createBackupKeyButton(),
   );
 }
 

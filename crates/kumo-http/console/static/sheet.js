@@ -18,6 +18,7 @@ import { describeFailure, describeItem, describeProduct, isolateName } from "./t
  * @property {string | null} [barcode]
  * @property {string | null} [expires_on]
  * @property {boolean} [held]
+ * @property {string} [detail] A remark below the item.
  * @property {string} [stamp]
  * @property {string} [countedAt]
  * @typedef {object} SheetOptions
@@ -162,7 +163,11 @@ export class QuantitySheet {
       reportChange();
     });
     updateRemark();
-    const cells = [addDetail(describeItem(line), describeProduct(line)), reference, input];
+    const cells = [
+      addDetail(addDetail(describeItem(line), describeProduct(line)), line.detail ?? ""),
+      reference,
+      input,
+    ];
     const row = createElement("tr", {}, ...cells.map((cell) => createElement("td", {}, cell)), remark);
     row.addEventListener("focusin", () => {
       states = [{ ...line }];

@@ -12,6 +12,7 @@ import {
   createTable,
   createWarning,
 } from "./dom.js";
+import { renderEqualParts } from "./equal_parts.js";
 import { InputError, NOTE_FIELD, SITE_FIELD, TIME_FIELD } from "./fields.js";
 import { openListDialog } from "./history.js";
 /** @import {Handoff, Operation, Shipment, Stock} from "./api.js" */
@@ -37,7 +38,7 @@ import { createOperationButton, createWriteButton } from "./writes.js";
 const MAX_DELIVERY_BUTTON_COUNT = 3;
 
 /** @param {string} shipment */
-function openWaybill(shipment) {
+export function openWaybill(shipment) {
   return openListDialog(
     formatMessage("waybills:giveThisWaybillToDriver"),
     formatMessage("waybills:waybillIsNotAvailable"),
@@ -107,6 +108,7 @@ function createSendButton(ownSites) {
         { ...SITE_FIELD, name: "from", label: formatMessage("common:fromSite") },
         { name: "to", label: formatMessage("common:toSite"), nameKind: "site" },
         { name: "waybill", label: formatMessage("waybills:waybillNumber"), isOptional: true },
+        { name: "order", label: formatMessage("orders:number"), isOptional: true },
         NOTE_FIELD,
         TIME_FIELD,
       ],
@@ -234,6 +236,7 @@ export async function renderShipments(query, status) {
       cells: [createName(name), describeRoute(lines[0].from, lines[0].to), describeLines(lines)],
     }));
   const elements = [
+    ...(await renderEqualParts(query.site)),
     createActions(
       createSendButton(ownSites),
       createReceiveButton(formatMessage("common:receiveWaybill"), ownSites),

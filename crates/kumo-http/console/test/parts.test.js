@@ -147,3 +147,25 @@ for (const isClosureFirst of [true, false]) {
     assert.deepEqual(await note.locator("td").allTextContents(), ["1", "rice ", "", "100", "60", "40", "", "", ""]);
   });
 }
+
+for (const [answer, expected] of /** @type {const} */ ([
+  ["Same goods", { ...WHOLE_DELIVERY, quantity: 50, transit: 50 }],
+  ["Different goods", WHOLE_DELIVERY],
+])) {
+  test(`the Waybills page asks about two equal halves, and takes the answer "${answer}"`, { skip }, async () => {
+    const { tablets, code } = await sendWaybill(true);
+    for (const tablet of tablets) await workOffline(tablet, () => scanWaybill(code, 50));
+    await mergeTablets(tablets);
+    await switchConsole(device);
+    await openTab("Waybills");
+    const question = findRow("WB-77", "Were these the same goods?", /50 × .?rice/);
+    await question.waitFor();
+    await saveScreenshot("equal-parts");
+    await fillAndSave(question, answer, {});
+    await question.waitFor({ state: "detached" });
+    await page.goto("about:blank");
+    await Promise.all([hub, ...tablets].map((node) => node.stop()));
+    assert.deepEqual(await mergeTablets(tablets), expected);
+    assert.deepEqual(hub.runCommand(["equal-parts"]).items, []);
+  });
+}

@@ -3,6 +3,7 @@
 //! Each function reads the rows of any rules version.
 
 mod conflicts;
+mod equal_parts;
 pub(crate) mod groups;
 mod held_lots;
 mod opened;
@@ -32,6 +33,7 @@ use unicode_normalization::UnicodeNormalization;
 
 pub use self::conflicts::list_conflicts;
 pub(crate) use self::conflicts::{decode_amended_operations, list_resource_keys};
+pub use self::equal_parts::{EqualPartItem, list_equal_parts};
 pub use self::groups::{
     GroupRequest, build_group_operations, list_conflict_groups, list_group_conflicts,
 };
@@ -40,8 +42,8 @@ pub use self::opened::read_opened_rows;
 pub use self::orders::{OrderItem, OrderState, OrderedLine, get_order, list_orders};
 pub use self::policies::{
     CatalogueItem, HoldItem, LotItem, SiteItem, SiteRightsItem, get_item, get_lot, get_site,
-    has_item_catalogue, is_site_allowed, list_holds, list_items, list_lots, list_site_rights,
-    list_sites,
+    has_item_catalogue, has_site_catalogue, is_site_allowed, list_holds, list_items, list_lots,
+    list_site_rights, list_sites,
 };
 pub use self::recount_reasons::RecountReason;
 pub use self::reservations::{filter_reservations, list_reservations};

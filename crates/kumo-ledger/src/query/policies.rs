@@ -173,10 +173,18 @@ pub fn get_lot(rows: &dyn Rows, item: &str, lot: &str) -> Result<Option<LotItem>
 
 /// Whether the precheck refuses new stock of an item without an `item.set`.
 pub fn has_item_catalogue(rows: &dyn Rows) -> Result<bool, ViewError> {
-    let counts = get_policy(rows, PolicyCounts::KEY, |_, value| {
-        Ok(decode_record::<PolicyCounts>(value)?)
-    })?;
-    Ok(counts.is_some_and(|counts| counts.catalogue_item_count > 0))
+    Ok(get_policy_counts(rows)?.is_some_and(|counts| counts.catalogue_item_count > 0))
+}
+
+/// Whether it refuses new stock at a site without a `site.set`.
+pub fn has_site_catalogue(rows: &dyn Rows) -> Result<bool, ViewError> {
+    Ok(get_policy_counts(rows)?.is_some_and(|counts| counts.catalogue_site_count > 0))
+}
+
+fn get_policy_counts(rows: &dyn Rows) -> Result<Option<PolicyCounts>, ViewError> {
+    get_policy(rows, PolicyCounts::KEY, |_, value| {
+        Ok(decode_record(value)?)
+    })
 }
 
 fn get_policy<T>(

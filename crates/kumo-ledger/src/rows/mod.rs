@@ -32,7 +32,7 @@ pub(crate) use self::last_count::{LastCount, RECORDING_MARGIN_SECONDS, Recording
 pub use self::line_record::{LastAcceptance, LastReceipt, LineRecord, PreviousTrip};
 pub use self::loss::LossParts;
 pub use self::order::{OrderLine, OrderRow};
-pub use self::parts::Parts;
+pub use self::parts::{EqualPart, Parts};
 pub use self::policy::{
     EarlyStockRow, EscrowRow, HoldRow, ItemRow, LotRow, PolicyCounts, ProtectionRow, SiteRow,
 };

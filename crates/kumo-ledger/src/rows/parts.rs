@@ -1,5 +1,6 @@
 //! What a transit row keeps of a delivery that is received in parts, from rules version 7 on.
 
+use kumo_log::EntryId;
 use serde::{Deserialize, Serialize};
 
 /// The parts of the last trip with one name and route. A shipment that is received whole has none.
@@ -20,11 +21,22 @@ pub struct Parts {
     /// The ascending [hashes](super::TransitLine::hash_names) of the **unverified** lines. A part of each may repeat
     /// another, and they do not add up to the dispatch yet.
     pub unverified_lines: Vec<u64>,
+    /// The last part with the same goods as a concurrent one, until a decision returns goods to transit.
+    pub equal_part: Option<EqualPart>,
+}
+
+/// A part that is either a repetition or further goods of the same quantities.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct EqualPart {
+    /// Its entry.
+    pub id: EntryId,
+    /// Its destination.
+    pub site: Vec<u8>,
 }
 
 impl Parts {
     /// Whether a route without lines needs the record in `period`, for a part or a closure that is merged later.
     pub(crate) fn outlasts_lines(&self, period: i64) -> bool {
-        (self.count > 1 || self.is_closed) && self.period >= period - 1
+        (self.count > 1 || self.is_closed || self.equal_part.is_some()) && self.period >= period - 1
     }
 }

@@ -12,7 +12,7 @@ use crate::Addition;
 use crate::names::names_one_trip;
 use crate::operation::{Line, Movement, MovementKind, Operation};
 use crate::rows::{
-    GoodsDigest, LastReceipt, Parts, ReceiptRow, RecountCauses, TransitLine, TransitRow,
+    EqualPart, GoodsDigest, LastReceipt, Parts, ReceiptRow, RecountCauses, TransitLine, TransitRow,
 };
 
 /// A part or a closure, and the state of its transit row before it.
@@ -21,6 +21,8 @@ pub(crate) struct Part {
     lines: Vec<PartLine>,
     closes: bool,
     repeats_closure: bool,
+    /// Whether it may have the same goods as a part that its writer lacked.
+    has_equal_part: bool,
 }
 
 struct PartLine {
@@ -105,6 +107,7 @@ impl Part {
             record,
             closes,
             repeats_closure: false,
+            has_equal_part: false,
         })
     }
 
@@ -151,6 +154,9 @@ impl Part {
         let digests = [compute_digests(receipt)[1], GoodsDigest::COMPLETE];
         let has_known_goods = !receipt.options.is_additional
             && (digests.into_iter()).any(|digest| receipts.digests.contains(digest));
+        self.has_equal_part = has_known_goods
+            && missed_count > 0
+            && receipt.lines.iter().any(|line| line.quantity > 0);
         // Two clerks have each stated that these goods are the last.
         self.repeats_closure = self.closes && has_known_goods;
         for (state, line) in self.lines.iter_mut().zip(receipt.lines.iter()) {
@@ -256,6 +262,12 @@ impl Executor<'_> {
                 self.remove_unverified_line(&mut part.record, &posting, false);
             }
         }
+        if let Some(site) = receipt.destination.filter(|_| part.has_equal_part) {
+            part.record.equal_part = Some(EqualPart {
+                id: self.context.id,
+                site: site.to_vec(),
+            });
+        }
         part.record.period = self.period;
         part.record.count += 1;
         part.record.is_closed |= part.closes;
@@ -295,7 +307,9 @@ impl Executor<'_> {
             }
         } else if posting.quantity != 0 {
             parts.count = 0;
-            parts.has_increase |= !is_dispatch && posting.quantity > 0;
+            if !is_dispatch && posting.quantity > 0 {
+                (parts.has_increase, parts.equal_part) = (true, None);
+            }
             // A return may copy its quantity from the line.
             if self.remove_unverified_line(parts, posting, false) {
                 self.flag_stock(posting.stock_keys()[0], RecountCauses::REPEATED_RECEIPT);

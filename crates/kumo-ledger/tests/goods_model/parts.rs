@@ -241,6 +241,7 @@ fn check_camp(fleet: &Fleet, waybills: &[Waybill]) -> Result<(), String> {
     let has_repetition = waybills
         .iter()
         .any(|waybill| waybill.arrived != waybill.recorded);
+    let equal_parts = fleet.list_equal_parts();
     if !has_repetition && !list_conflicts(view).is_empty() {
         return Err("a part or a closure is a conflict".into());
     }
@@ -259,11 +260,15 @@ fn check_camp(fleet: &Fleet, waybills: &[Waybill]) -> Result<(), String> {
             ));
         }
         if has_repetition {
-            // Nothing tells a repetition from a part if all recorded goods add up to the dispatch.
-            let undecidable_excess = sum(&|waybill| {
-                get_missing(waybill) * i64::from(waybill.recorded[index] == waybill.sent[index])
+            let is_listed =
+                |waybill: &Waybill| equal_parts.iter().any(|part| part.shipment == waybill.name);
+            let listed_excess = sum(&|waybill| {
+                get_missing(waybill)
+                    * i64::from(
+                        waybill.recorded[index] == waybill.sent[index] && is_listed(waybill),
+                    )
             });
-            if row.balance != sum(&|waybill| waybill.arrived[index]) + undecidable_excess
+            if row.balance != sum(&|waybill| waybill.arrived[index]) + listed_excess
                 && !row.needs_recount()
             {
                 return Err(format!("{item} is wrong and unflagged: {row:?}"));

@@ -97,9 +97,12 @@ fn a_later_member_gets_the_key_from_its_hub_and_a_removed_one_does_not() {
     let [mut later, removed] = ["later", "removed"].map(|name| hub.start_member(name, &["writer"]));
     removed.run_json(&["bundle", "key", &path]);
     hub.run_json(&["member", "remove", "removed"]);
+    confirm_write(&hub, build_receive("south", ITEM, 1));
     assert_not_recipient(&removed, &path);
     later.disconnect();
     assert_not_recipient(&later, &path);
+    // The device needs a link to get this write.
+    confirm_write(&hub, build_receive("south", ITEM, 1));
     later.reconnect(&hub);
     later.run_json(&["bundle", "import", &path]);
     wait_for_quantity(&hub, 39);

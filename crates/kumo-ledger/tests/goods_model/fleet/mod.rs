@@ -113,6 +113,8 @@ pub struct Fleet {
     pub fault: Option<Fault>,
     /// The events so far, if they are recorded.
     pub trace: Option<Vec<String>>,
+    /// The equal parts that the confirmed view listed at the start of a period, which may end their question.
+    earlier_equal_parts: Vec<kumo_ledger::query::EqualPartItem>,
     /// The entries of history that were read.
     pub read_entry_count: Cell<usize>,
     /// The plans that reconcilers have started.
@@ -158,6 +160,7 @@ impl Fleet {
             max_rules_version: RULES_VERSION,
             fault,
             trace: None,
+            earlier_equal_parts: Vec::new(),
             data_directory: Rc::new(tempfile::tempdir().unwrap()),
             read_entry_count: Cell::default(),
             plan_count: 0,
@@ -430,7 +433,18 @@ impl Fleet {
         });
     }
 
+    /// Returns the equal parts that a clerk has been asked about.
+    pub fn list_equal_parts(&self) -> Vec<kumo_ledger::query::EqualPartItem> {
+        let request = kumo_ledger::query::PageRequest {
+            after: None,
+            limit: 1000,
+        };
+        let page = kumo_ledger::query::list_equal_parts(self.confirmed_view(), None, request);
+        [self.earlier_equal_parts.clone(), page.unwrap().items].concat()
+    }
+
     pub fn start_period(&mut self) {
+        self.earlier_equal_parts = self.list_equal_parts();
         self.trace_event(|| "start a period".into());
         self.change_chain(|fleet, state, checkpoint_count| {
             state.chain.period_starts.push(checkpoint_count);

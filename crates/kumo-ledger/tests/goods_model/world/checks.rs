@@ -126,7 +126,9 @@ impl World {
     fn check_shelves(&mut self, stage: Stage) -> Result<(), String> {
         let view = self.fleet.confirmed_view();
         let mut excused_keys = self.list_excused_keys();
-        if stage == Stage::Decided {
+        if stage != Stage::Decided {
+            excused_keys.extend(self.list_equal_part_keys());
+        } else {
             excused_keys.extend(self.list_unposted_keys());
         }
         for key @ (site, item) in iter_row_keys().filter(|key| !excused_keys.contains(key)) {
@@ -155,6 +157,20 @@ impl World {
             }
         }
         Ok(())
+    }
+
+    /// The rows of each false receipt whose shipment is listed as having equal parts.
+    fn list_equal_part_keys(&self) -> Vec<RowKey> {
+        let parts = self.fleet.list_equal_parts();
+        let trucks = self.trucks.iter().filter(|truck| {
+            truck.has_false_receipt
+                && parts
+                    .iter()
+                    .any(|part| part.shipment == truck.name && part.site == truck.to)
+        });
+        trucks
+            .flat_map(|truck| truck.lines.iter().map(|&(item, ..)| (truck.to, item)))
+            .collect()
     }
 
     /// The rows that an open conflict names, or whose records are incomplete.

@@ -290,19 +290,6 @@ impl World {
         }
     }
 
-    /// Whether a second receipt of `truck` may make the parts of its dispatch add up exactly, which flags nothing.
-    fn may_fill_dispatch(&self, truck: &Truck) -> bool {
-        let parts = (self.trucks.iter()).filter(|other| other.dispatch == truck.dispatch);
-        let (item, _, quantity) = truck.lines[0];
-        let lines = parts
-            .flat_map(|part| &part.lines)
-            .filter(|line| line.0 == item);
-        let (sent, arrived) = lines.fold((0, 0), |sums, line| (sums.0 + line.1, sums.1 + line.2));
-        truck.is_part
-            && Addition::Parts.is_in(self.fleet.max_rules_version)
-            && [quantity, arrived].contains(&(sent - quantity))
-    }
-
     /// Reports a delivery again, or reports a delivered truck as returned.
     pub(super) fn write_false_receipt(&mut self) {
         let Some((index, mut truck)) = self.choose_truck(|truck| truck.delivery.is_some()) else {
@@ -323,7 +310,6 @@ impl World {
                 .attempts
                 .iter()
                 .any(|&id| self.fleet.is_held(node, id));
-        let is_undecidable = is_undecidable || (site == truck.to && self.may_fill_dispatch(&truck));
         let precheck = if self.is_sampled(Feature::SkippedPrechecks, 0.5) {
             Precheck::Off
         } else {
