@@ -104,6 +104,7 @@ directory and give it a line here. `scripts/check_links.py` checks that.
 
 - [Storage](storage/storage.md): the WAL and history
 - [Showing only what is durable](storage/durability.md)
+- [A hub's flash writes](storage/hub-flash-writes.md)
 - [A second copy of unconfirmed writes](storage/mirror.md): so that one bad sector loses none
 - [Compacting a hub's history](storage/history-compaction.md)
 - [When a hub that lost its data may vote](storage/readiness.md)

@@ -2,8 +2,11 @@
 //!
 //! A sync starts as soon as there is a change and the previous sync has finished. Clients see nothing
 //! that it does not cover: replies wait here, and views in the view engine. See `journal/storage/durability.md`.
+//!
+//! The one exception is a confirmer that is about to vote. Its small changes share the sync of that vote, unless
+//! something waits for them. See `journal/storage/hub-flash-writes.md`.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, time::Duration};
 
 use kumo_log::{Hash, Head};
 use kumo_store::{Storage, StoreError, SyncResult};
@@ -12,6 +15,13 @@ use crate::{
     Output, Reply, RequestError, RequestId,
     context::{environment::Environment, event::Event},
 };
+
+/// The longest that changes wait for a vote's sync. It exceeds the time between two proposals.
+const MAX_SYNC_DELAY: Duration = Duration::from_millis(250);
+/// A sync of more new entries, or of more confirmed ones, would delay the vote or a merge.
+const MAX_DEFERRED_ENTRY_COUNT: u64 = 256;
+/// For this long after an own entry, a client may wait for its confirmation, so no sync is deferred.
+const OWN_ENTRY_INTERVAL: Duration = Duration::from_secs(2);
 
 /// What happens once the changes before it are durable.
 #[derive(Debug)]
@@ -40,6 +50,12 @@ pub(crate) struct GroupCommit {
     /// The number of the newest sync, from 1, and the storage sequence number that it covers.
     sync_number: u64,
     covered_sequence: u64,
+    /// The result of [`count_entries`] when that sync started.
+    covered_entry_counts: [u64; 2],
+    /// When the next sync starts at the latest, if it is deferred.
+    deferral_deadline: Option<Duration>,
+    /// When an own entry last became durable.
+    own_entry_time: Option<Duration>,
 }
 
 impl GroupCommit {
@@ -57,16 +73,31 @@ impl GroupCommit {
         self.waiters.push_back((sequence, waiter));
     }
 
-    /// Starts a sync if there is a change and none is running.
-    pub fn start_sync(&mut self, storage: &mut Storage, env: &mut Environment) {
+    /// Starts a sync if there is a change and none is running. `can_vote` says that this node is a confirmer with a quorum.
+    pub fn start_sync(&mut self, storage: &mut Storage, env: &mut Environment, can_vote: bool) {
         let sequence = storage.sequence();
         if !self.is_syncing && sequence > self.covered_sequence && storage.stop_cause().is_none() {
+            let entry_counts = count_entries(storage);
+            if can_vote && self.can_wait_for_vote(entry_counts, env) {
+                return;
+            }
+            (self.covered_entry_counts, self.deferral_deadline) = (entry_counts, None);
             self.is_syncing = true;
             self.sync_number += 1;
             self.covered_sequence = sequence;
             env.counters_mut().sync_count += 1;
             env.push_output(Output::Sync(storage.begin_sync()));
         }
+    }
+
+    fn can_wait_for_vote(&mut self, entry_counts: [u64; 2], env: &mut Environment) -> bool {
+        let ([confirmed_count, held_count], now) = (entry_counts, env.now());
+        confirmed_count < held_count
+            && (entry_counts.iter().zip(self.covered_entry_counts))
+                .all(|(count, covered)| count.abs_diff(covered) <= MAX_DEFERRED_ENTRY_COUNT)
+            && self.waiters.is_empty()
+            && (self.own_entry_time).is_none_or(|time| now >= time + OWN_ENTRY_INTERVAL)
+            && !env.is_due(*self.deferral_deadline.get_or_insert(now + MAX_SYNC_DELAY))
     }
 
     /// Returns the number of the sync, if it succeeded.
@@ -103,6 +134,9 @@ impl GroupCommit {
             {
                 *reply = Err(RequestError::MirrorIncomplete);
             }
+            if matches!(waiter, Waiter::OwnEntries(_)) {
+                self.own_entry_time = Some(env.now());
+            }
             env.emit_event(Event::WaiterReleased(waiter));
             env.wake_now();
         }
@@ -117,6 +151,14 @@ impl GroupCommit {
             }
         }
     }
+}
+
+/// Returns the number of confirmed entries, and that of all held ones.
+fn count_entries(storage: &Storage) -> [u64; 2] {
+    storage.graph().map_or([0; 2], |graph| {
+        let confirmed_count = graph.chain().confirmed_length();
+        [confirmed_count, confirmed_count + graph.counts().held]
+    })
 }
 
 /// Whether `reply` acknowledges unconfirmed entries that the mirror may lack. Reserved space does not rule that out on a

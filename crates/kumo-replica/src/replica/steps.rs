@@ -34,7 +34,10 @@ impl Replica {
                 if has_chain && !self.is_observer {
                     self.loss_recovery.track_term(context, &mut self.readiness);
                 }
-                (self.group_commit).start_sync(&mut context.storage, &mut context.env)
+                let can_vote = has_chain
+                    && context.storage.is_confirmer(&context.env.key())
+                    && context.peers.local_status().quorum_distance.is_some();
+                (self.group_commit).start_sync(&mut context.storage, &mut context.env, can_vote)
             }
             Step::MaintainStorage => self
                 .maintenance

@@ -12,7 +12,7 @@ fn add_change(node: &mut Fixture, commit: &mut GroupCommit, waiter: Waiter) {
 }
 
 fn start_sync(node: &mut Fixture, commit: &mut GroupCommit) -> Option<SyncJob> {
-    commit.start_sync(&mut node.context.storage, &mut node.context.env);
+    commit.start_sync(&mut node.context.storage, &mut node.context.env, false);
     match node.take_outputs().pop()? {
         Output::Sync(job) => Some(job),
         output => panic!("{output:?} is not a sync"),

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use kumo_chain::{Change, Member, Role};
+use kumo_log::Keypair;
 use kumo_replica::{Reply, Request, RequestError};
 use kumo_sim::{Cluster, ClusterConfig, NodeId, Violation, WriteState};
 
@@ -150,5 +152,43 @@ fn issuing_a_key_waits_for_no_sync() -> TestResult {
     let reply = cluster.run_command(DEVICE, request)?;
     assert!(matches!(reply, Ok(Reply::IssuedKey(_))), "{reply:?}");
     assert_eq!(*cluster.get_write_state(write), WriteState::Pending);
+    finish_scenario(&mut cluster)
+}
+
+#[test]
+fn a_hub_under_steady_writes_shares_the_syncs_of_its_votes() -> TestResult {
+    const WRITER: NodeId = 3;
+    let read_counts = |cluster: &Cluster| {
+        [0, 1, 2].map(|hub| {
+            let status = get_status(cluster, hub);
+            let mut counters = status.counters.iter();
+            let sync_count = counters.find(|(name, _)| *name == "syncs").unwrap().1;
+            [sync_count, status.checkpoint_count]
+        })
+    };
+    let mut cluster = start_cluster_with(ClusterConfig::new(3, 1))?;
+    // With this many members, the leader proposes about every 40 ms.
+    let members = (0..=u8::MAX).map(|index| Member {
+        name: format!("reader-{index}"),
+        key: Keypair::from_seed(std::array::from_fn(|offset| index ^ offset as u8)).public_key(),
+        roles: [Role::Reader].into(),
+    });
+    let change = cluster.change_membership(HUB, members.map(Change::Put).collect())?;
+    wait_for_reply(&mut cluster, change)?;
+    wait_until_confirmed(&mut cluster, change)?;
+    confirm_write(&mut cluster, WRITER)?;
+    run_seconds(&mut cluster, 5)?;
+    let old_counts = read_counts(&cluster);
+    for _ in 0..500 {
+        cluster.write_operations(WRITER, &[PUT], false)?;
+        cluster.run_for(Duration::from_millis(4))?;
+    }
+    for (counts, old_counts) in read_counts(&cluster).into_iter().zip(old_counts) {
+        let [sync_count, checkpoint_count] = [0, 1].map(|index| counts[index] - old_counts[index]);
+        assert!(
+            checkpoint_count > 0 && 2 * sync_count <= 3 * checkpoint_count,
+            "{sync_count} syncs for {checkpoint_count} checkpoints"
+        );
+    }
     finish_scenario(&mut cluster)
 }
