@@ -28,6 +28,9 @@ use crate::{
 
 /// The delay before checkpoints that storage refused are requested again.
 const STORAGE_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// For how long a source sends whole packs after a partial one has failed. They take ten times the bytes of merged
+/// checkpoints, and a link can last for days.
+const WHOLE_PACKS_DURATION: Duration = Duration::from_secs(300);
 
 /// What has arrived from each source: a link, or `None` for a bundle.
 #[derive(Default)]
@@ -212,7 +215,9 @@ impl CheckpointIntake {
 
     fn interrupt_stream(&mut self, link: LinkId, restart_at: Duration, is_incomplete: bool) {
         let stream = self.streams.entry(Some(link)).or_default();
-        stream.needs_whole_packs |= is_incomplete;
+        if is_incomplete {
+            stream.whole_packs_until = Some(restart_at + WHOLE_PACKS_DURATION);
+        }
         if !std::mem::replace(&mut stream.is_interrupted, true) {
             stream.restart_at = Some(restart_at);
         }
@@ -309,6 +314,9 @@ impl CheckpointIntake {
             {
                 stream.restart_at = Some(now);
             }
+            if (stream.whole_packs_until.take_if(|time| *time <= now)).is_some() {
+                stream.restart_at.get_or_insert(now);
+            }
             if stream
                 .restart_at
                 .take_if(|restart_at| *restart_at <= now)
@@ -319,7 +327,7 @@ impl CheckpointIntake {
                     peers,
                     link,
                     checkpoint_count,
-                    !stream.needs_whole_packs,
+                    stream.whole_packs_until.is_none(),
                 );
             }
             deadline = deadline.min(stream.restart_at.unwrap_or(Duration::MAX));
@@ -338,7 +346,7 @@ struct Stream {
     /// Set from a failure until the source repeats what was lost.
     is_interrupted: bool,
     /// Set once a partial pack could not be completed.
-    needs_whole_packs: bool,
+    whole_packs_until: Option<Duration>,
     /// The least checkpoint index that was dropped behind a gap since the last restart.
     dropped_index: Option<u64>,
     restart_at: Option<Duration>,

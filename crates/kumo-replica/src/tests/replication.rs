@@ -285,6 +285,56 @@ fn a_subscription_restarts_once_the_chain_reaches_a_checkpoint_that_it_has_dropp
 }
 
 #[test]
+fn a_source_sends_whole_packs_only_for_minutes_after_a_failed_partial_one() {
+    use kumo_sync::replication::{
+        MergedCheckpoints, Status, merged_checkpoints::create_placeholder,
+    };
+
+    let (mut node, mut replicator, link) = (Fixture::new(DEVICE), Replicator::default(), LinkId(1));
+    let (peers, key) = (&mut node.context.peers, get_keypair(HUB).public_key());
+    peers.insert(
+        Duration::ZERO,
+        link,
+        key,
+        LinkKind::Upstream,
+        Access::Member,
+    );
+    peers.handle_status(link, Status::default());
+    let poll_subscription = |node: &mut Fixture, replicator: &mut Replicator| {
+        replicator.select_checkpoint_sources(&mut node.context.peers, &mut node.context.env, 0);
+        node.take_messages()
+            .into_iter()
+            .find_map(|message| match message {
+                Message::Subscribe {
+                    allows_partial_packs,
+                    ..
+                } => Some(allows_partial_packs),
+                _ => None,
+            })
+    };
+    assert_eq!(poll_subscription(&mut node, &mut replicator), Some(true));
+    let placeholder = create_placeholder(&MergedCheckpoints {
+        stream_index: 0,
+        first_index: 0,
+        parent: node.context.storage.chain().last_hash(),
+        layout: Default::default(),
+        entries: Default::default(),
+    });
+    let messages = vec![Message::Checkpoints(vec![placeholder])];
+    exchange_messages(&mut node, &mut replicator, link, messages);
+    replicator.commit_early_checkpoints(&mut node.context, None, |_| None);
+    for (seconds, expected) in [
+        (10, Some(false)),
+        (200, None),
+        (200, Some(true)),
+        (600, None),
+    ] {
+        node.advance_clock(Duration::from_secs(seconds));
+        assert_eq!(poll_subscription(&mut node, &mut replicator), expected);
+    }
+}
+
+#[test]
 fn history_that_was_read_for_a_member_is_not_sent_after_its_removal() {
     let mut node = Fixture::new(HUB);
     let link = node.add_peer(DEVICE, Access::Removed);
