@@ -1,6 +1,7 @@
 //! The checks behind the fuzz targets. Each panics if the input exposes a bug.
 
 mod bulletins;
+mod changes;
 mod checkpoints;
 mod compression;
 mod disk;
@@ -14,6 +15,7 @@ pub mod seeds;
 mod transport;
 
 pub use bulletins::check_bulletins;
+pub use changes::check_change_stream;
 pub use checkpoints::check_merged_checkpoints;
 pub use compression::{check_entry_stream, check_row_stream};
 pub use disk::{check_storage, check_storage_frames, check_view_store};
@@ -36,7 +38,7 @@ use kumo_log::codec::{read_varint, write_varint};
 pub type Check = fn(&[u8]);
 
 /// Each target's name and check.
-pub const TARGETS: [(&str, Check); 29] = [
+pub const TARGETS: [(&str, Check); 30] = [
     ("aged_replica", check_aged_replica),
     ("merged_checkpoints", check_merged_checkpoints),
     ("requests", check_requests),
@@ -55,6 +57,7 @@ pub const TARGETS: [(&str, Check); 29] = [
     ("entry", check_entry),
     ("ledger_json", check_ledger_json),
     ("ledger_operations", check_ledger_operations),
+    ("change_stream", check_change_stream),
     ("entry_stream", check_entry_stream),
     ("row_assembly", check_row_assembly),
     ("row_stream", check_row_stream),

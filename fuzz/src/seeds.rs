@@ -170,6 +170,10 @@ pub fn generate_seeds() -> BTreeMap<&'static str, Vec<Vec<u8>>> {
         ("page", vec![b"\x00\x02\x01abv\x01\x01\x00c".to_vec()]),
         ("segment", vec![segment]),
         ("bulletins", crate::bulletins::generate_bulletin_steps()),
+        (
+            "change_stream",
+            crate::changes::generate_change_streams(&operations),
+        ),
         ("csv", generate_tables()),
         ("entry_stream", generate_entry_streams(&runs[1])),
         (

@@ -4,7 +4,7 @@
 
 use kumo_log::codec::{decode_zigzag, encode_zigzag};
 
-use super::symbols::{Symbols, refine_context};
+use super::symbols::{MAX_ID_COUNT, Symbols, refine_context};
 use crate::model::count_bits;
 
 /// The references are the base value's integer, 0, two other candidates, and the previous integer of the field.
@@ -17,7 +17,9 @@ const COST_PER_BIT: u16 = 4;
 const VARIANT_INDEX_BITS: u32 = 12;
 const FIELD_INDEX_BITS: u32 = 8;
 /// The first ones apply if their remainders recur, and the last if the integers exceed it.
-const RADIXES: [u64; 3] = [1000, 1 << 8, 1 << 32];
+const RADIXES: [u64; 3] = [1000, BYTE_RADIX, WORD_RADIX];
+const BYTE_RADIX: u64 = 1 << 8;
+const WORD_RADIX: u64 = 1 << 32;
 /// A smaller integer is no evidence for a radix.
 const MIN_PACKED_INTEGER: u64 = 1 << 13;
 /// A score is a moving sum over this many integers, in this many units per match.
@@ -124,42 +126,52 @@ impl IntegerModel {
         integers: [u64; 2],
         radix: u64,
     ) -> CodedInteger {
-        let select_part = |part, hint, get_part: fn(u64, u64) -> u64| {
+        let select_part = |hint, get_part: fn(u64, u64) -> u64| {
             let context = IntegerContext {
-                field: refine_context(context.field, radix + part),
-                variant: refine_context(context.variant, radix + part),
+                field: refine_context(context.field, !radix),
+                variant: refine_context(context.variant, !radix),
                 hint,
                 references: context.references.map(|integer| get_part(integer, radix)),
             };
             (context, integers.map(|integer| get_part(integer, radix)))
         };
-        let (quotient_context, quotients) =
-            select_part(0, context.hint, |integer, radix| integer / radix);
-        let quotient = self.code_difference(symbols, quotient_context, quotients);
-        let remainder = match radix > RADIXES[0] {
-            true => {
-                // The low field is often a time, and the high one a number of days.
-                let hint = quotient.integer >> quotient.integer.trailing_zeros().min(6) & 31;
-                let (context, remainders) = select_part(1, hint, |integer, radix| integer % radix);
-                self.code_difference(symbols, context, remainders).integer
-            }
-            false => {
-                let general = refine_context(context.field, radix);
-                let contexts = [
-                    refine_context(
-                        general,
-                        count_bits(quotient.integer) << 1 | quotient.integer & 1,
-                    ),
-                    general,
-                ];
-                (symbols.code_id(contexts, contexts, Some((integers[1] % radix) as u32)))
-                    .map_or(0, u64::from)
-            }
-        };
+        let general = refine_context(context.field, radix);
+        if radix == WORD_RADIX {
+            // The high field has a few distinct values, such as a number of days, which predict a time in the low one.
+            let contexts = [
+                refine_context(general, context.references[0] / radix),
+                general,
+            ];
+            let high = (integers[1] / radix) as u32;
+            let high = symbols
+                .code_id(
+                    contexts,
+                    contexts,
+                    Some(high).filter(|&high| high < MAX_ID_COUNT as u32),
+                )
+                .unwrap_or_else(|| {
+                    symbols.code_count(refine_context(general, u64::MAX), high.into()) as u32
+                });
+            let hint = if high < MAX_ID_COUNT as u32 {
+                high >> high.trailing_zeros().min(6) & 31
+            } else {
+                0
+            };
+            let (context, remainders) = select_part(hint.into(), |integer, radix| integer % radix);
+            let low = self.code_difference(symbols, context, remainders);
+            let integer = (u64::from(high) * radix).wrapping_add(low.integer);
+            return CodedInteger { integer, ..low };
+        }
+        let (context, quotients) = select_part(context.hint, |integer, radix| integer / radix);
+        let quotient = self.code_difference(symbols, context, quotients);
+        let class = count_bits(quotient.integer) << 1 | quotient.integer & 1;
+        let contexts = [refine_context(general, class), general];
+        let remainder = symbols.code_id(contexts, contexts, Some((integers[1] % radix) as u32));
         CodedInteger {
-            integer: quotient.integer.wrapping_mul(radix).wrapping_add(remainder),
+            integer: (quotient.integer.wrapping_mul(radix))
+                .wrapping_add(remainder.unwrap_or(0).into()),
             difference: quotient.difference,
-            high_field: (radix == RADIXES[1]).then_some(quotient.integer),
+            high_field: (radix == BYTE_RADIX).then_some(quotient.integer),
         }
     }
 

@@ -45,7 +45,7 @@ const MAX_WRITE_COUNT: usize = 48;
 
 /// Reads `input` as a position, a change of one frame, and 2 bytes per write. Encodes the step from that position, and
 /// decodes it with the change. Panics if an unchanged step fails, or if an accepted one gives other rows than the writes.
-/// `input` is also decoded as a plain piece and as the difference of a chain state.
+/// `input` is also decoded and learned as a plain piece, and decoded as the difference of a chain state.
 pub fn check_step(input: &[u8]) {
     let (chain, keypair) = create_chain();
     let _ = chain.apply_difference(input);
@@ -55,6 +55,8 @@ pub fn check_step(input: &[u8]) {
         return;
     };
     let views = apply_writes(writes.as_chunks().0);
+    let frame = StepFrame::Piece(0, change_list::compress_bytes(input).into());
+    let _ = StepDecoder::default().learn_frame(&frame.encode(), &views[views.len() - 1]);
     let file_system: Arc<dyn FileSystem> = Arc::new(MemoryFileSystem::new());
     let (index, position) = (
         write_differences(&file_system, &views),
