@@ -162,6 +162,26 @@ fn a_step_has_only_a_prefix_of_the_random_key_of_a_changed_or_deleted_row() -> T
 }
 
 #[test]
+fn a_plain_step_continues_modeled_once_its_link_proves_to_be_slow() -> TestResult {
+    let mut config = create_slow_config(1);
+    (config.network.min_delay, config.network.max_delay) =
+        (Duration::from_millis(20), Duration::from_millis(21));
+    config.camp_count = NonZeroUsize::new(1);
+    let mut cluster = leave_devices_behind(config, &[DEVICE])?;
+    let has_file = |cluster: &Cluster, extension| {
+        let files = (cluster.get_storage(DEVICE).unwrap().file_system()).list_directory("steps");
+        (files.unwrap_or_default().iter()).any(|file| file.name.ends_with(extension))
+    };
+    cluster.heal_network();
+    wait_for_frames(&mut cluster, DEVICE, 2)?;
+    assert!(has_file(&cluster, ".plain") && !has_file(&cluster, ".modeled"));
+    cluster.run_until(TIMEOUT, |cluster| has_file(cluster, ".modeled"))?;
+    wait_until_caught_up(&mut cluster, DEVICE)?;
+    assert_one_step(&cluster, DEVICE);
+    finish_scenario(&mut cluster)
+}
+
+#[test]
 fn a_step_continues_after_outages_restarts_and_changes_of_the_hub() -> TestResult {
     let mut cluster = leave_devices_behind(create_slow_config(1), &[DEVICE])?;
     for round in 0..5 {

@@ -19,7 +19,7 @@ const MAX_WAIT: Duration = Duration::from_secs(10);
 /// and carries again the rows that have changed again, which costs the confirmer's processor too.
 const STEP_INTERVALS: Range<Duration> = Duration::from_secs(2)..Duration::from_secs(8);
 /// Within those bounds, the interval is this share of the time until the backlog is confirmed.
-const STEP_INTERVAL_SHARE: f64 = 0.2;
+const STEP_INTERVAL_SHARE: f64 = 0.1;
 /// The changed rows take the bytes of their coded entries divided by this at most.
 const ROW_DIVISOR: f64 = 3.0;
 /// The same for entries that change more rows than the view has.
@@ -61,6 +61,8 @@ pub struct Subscriber {
     pub is_overloaded: bool,
     /// While it lags, the time since its last step began, or else since the lag did.
     pub wait: Option<Duration>,
+    /// Whether a step has begun during that lag.
+    pub has_step: bool,
 }
 
 /// The inputs that all subscribers share.
@@ -129,7 +131,7 @@ impl StepPlanner<'_> {
             && (is_overloaded || replaced_bytes * lag.missing_share > step_bytes);
         let interval = Duration::from_secs_f64(lag.seconds * STEP_INTERVAL_SHARE)
             .clamp(STEP_INTERVALS.start, STEP_INTERVALS.end);
-        let is_early = expects_later_step && subscriber.wait.is_some() && wait < interval;
+        let is_early = expects_later_step && subscriber.has_step && wait < interval;
         match saves_time && !is_early {
             true => Delivery::Step,
             false if expects_later_step && wait < MAX_WAIT => Delivery::Withheld,

@@ -37,6 +37,9 @@ const MAX_UNCERTIFIED_COUNT: u64 = 1024;
 /// The delivery to a subscriber that keeps up is decided once this share of the margin is unsent or queued.
 const PLANNING_MARGIN_DIVISOR: u64 = 8;
 
+/// A faster link carries a plain step sooner than a tablet decodes the modeled one. See `journal/codecs/step-codec.md`.
+const MAX_MODELED_RATE: u64 = 2 << 20;
+
 /// During a merge, and after a failure, a step is encoded for a subscriber's budget at most this often.
 const PRICING_INTERVAL: Duration = Duration::from_secs(60);
 
@@ -98,6 +101,8 @@ struct Recipient {
     is_withheld: bool,
     /// While it lags: when its last step began, or else the lag.
     waiting_since: Option<Duration>,
+    /// When its last step began.
+    step_started_at: Option<Duration>,
     /// How many of the entries that it is counted as storing were confirmed before its last step.
     skipped_entry_count: u64,
     /// The last result of [`Self::locate`].
@@ -255,6 +260,7 @@ impl StepSupply {
                     recipient.select_step(context, link, subscriptions, sources);
                     recipient.price_step(context, link, subscriptions, sources);
                 }
+                recipient.continue_modeled(context, link, sources);
                 let Some(Transfer { id, encoding, .. }) = recipient.transfer else {
                     break;
                 };
@@ -472,6 +478,8 @@ impl Recipient {
                 is_streaming: self.is_streaming,
                 is_overloaded: self.view_count.is_some(),
                 wait: self.waiting_since.map(|since| now - since),
+                has_step: self.waiting_since.is_some()
+                    && self.waiting_since == self.step_started_at,
             }),
         };
         if was_withheld != (delivery == Delivery::Withheld) && delivery != Delivery::Step {
@@ -521,10 +529,33 @@ impl Recipient {
             Some(true) => {
                 tracing::info!(?link, id = ?key.0, "sending a step");
                 (self.waiting_since, self.skipped_entry_count) = (Some(now), skipped_entry_count);
+                self.step_started_at = Some(now);
                 self.start_transfer(key.0, key.1);
             }
             Some(false) => {}
             None => (self.is_planned, self.is_withheld) = (false, false),
+        }
+    }
+
+    /// Sends the rest of a plain step modeled, once its link has proved to be slow.
+    fn continue_modeled(
+        &mut self,
+        context: &mut Context,
+        link: LinkId,
+        sources: &mut StepSources<'_>,
+    ) {
+        let encoding = context.peers.get(link).map(select_encoding);
+        if let Some(transfer) = &mut self.transfer
+            && (transfer.encoding, encoding) == (Encoding::Plain, Some(Encoding::Modeled))
+            && sources.encodings.start_step(
+                context,
+                sources.recorder,
+                (transfer.id, Encoding::Modeled),
+                sources.config.reserved_bytes,
+                sources.view_bytes,
+            ) == Some(true)
+        {
+            transfer.encoding = Encoding::Modeled;
         }
     }
 
@@ -654,7 +685,7 @@ fn has_capacity(peer: &Peer) -> bool {
 
 /// A link whose rate is not measured is slow only if its round trip is that of a geostationary satellite.
 fn select_encoding(peer: &Peer) -> Encoding {
-    match peer.estimate.is_slow() && peer.estimate.estimate_uplink_rate().is_some() {
+    match (peer.estimate.estimate_uplink_rate()).is_some_and(|rate| rate < MAX_MODELED_RATE) {
         true => Encoding::Modeled,
         false => Encoding::Plain,
     }
