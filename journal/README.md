@@ -154,6 +154,8 @@ directory and give it a line here. `scripts/check_links.py` checks that.
 - [Console: supervisors and write-offs](interfaces/console-supervisors.md)
 - [Console: translations](interfaces/console-translations.md)
 - [Console: results that nobody has seen](interfaces/console-unseen-results.md)
+- [The forecast of all sites](interfaces/network-forecast.md): one stateless pass, and what counts as supply
+- [The health of the fleet](interfaces/fleet-health.md): reports between hubs, and how a lag is measured
 - [CSV rows with two readings](interfaces/ambiguous-csv.md)
 - [The crew's jobs: waybills, imports, stocktakes, amendments and exports](interfaces/crew-jobs.md)
 - [A second trial of the crew's week](interfaces/crew-trial.md)

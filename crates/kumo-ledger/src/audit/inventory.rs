@@ -180,16 +180,10 @@ impl RangeSources<'_> {
         let (mut collected_items, mut index) = (BTreeMap::<_, ItemRecord>::new(), 0);
         for runs in self.runs {
             runs.visit_totals(keys, &self.times_ms, |item_key, parts| {
-                // The keys of one run ascend, mostly without a gap.
-                let is_match = |index: &usize| records.get(*index).is_some_and(|x| x.0 == item_key);
-                let found_index = [index + 1, index]
-                    .into_iter()
-                    .find(is_match)
-                    .or_else(|| (records.binary_search_by_key(&item_key, |(key, _)| key)).ok());
-                index = found_index.unwrap_or(index);
-                let record = match found_index {
-                    Some(index) => &mut records[index].1,
-                    None => collected_items.entry(item_key.to_vec()).or_default(),
+                index = seek_key(records, index, item_key);
+                let record = match records.get_mut(index) {
+                    Some((key, record)) if key == item_key => record,
+                    _ => collected_items.entry(item_key.to_vec()).or_default(),
                 };
                 record.totals.add_parts(&self.times_ms, parts);
                 let last_ms = parts.iter().map(|(time_ms, _)| *time_ms).max();
@@ -202,5 +196,36 @@ impl RangeSources<'_> {
             records.sort_by(|first, second| first.0.cmp(&second.0));
         }
         Ok(())
+    }
+}
+
+/// Returns the index of the first of the sorted `records` whose key is not less than `key`. That is fastest shortly after
+/// `hint`, as for the ascending keys of one run.
+fn seek_key<T>(records: &[(Vec<u8>, T)], hint: usize, key: &[u8]) -> usize {
+    let is_less = |record: &(Vec<u8>, T)| *record.0 < *key;
+    let (mut start, mut length) = (hint, 1);
+    if hint > 0 && !is_less(&records[hint - 1]) {
+        start = 0;
+    }
+    while records.get(start + length - 1).is_some_and(is_less) {
+        (start, length) = (start + length, 2 * length);
+    }
+    start + records[start..records.len().min(start + length - 1)].partition_point(is_less)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_seek_from_any_hint_equals_a_binary_search() {
+        for record_count in 0..20 {
+            let records = Vec::from_iter((0..record_count).map(|index| (vec![2 * index + 1], ())));
+            for hint in 0..=records.len() {
+                for key in 0..=2 * record_count {
+                    assert_eq!(seek_key(&records, hint, &[key]), usize::from(key / 2));
+                }
+            }
+        }
     }
 }

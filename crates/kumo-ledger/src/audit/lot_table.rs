@@ -1,5 +1,6 @@
 //! The expiry dates and holds of all lots, in memory, for a scan of every stock row.
 
+use std::hash::BuildHasher;
 use std::ops::{ControlFlow, Range};
 
 use kumo_view::{Rows, ViewError};
@@ -49,6 +50,8 @@ pub struct LotTable {
     items: hashbrown::HashMap<Vec<u8>, ItemLots>,
     lots: Vec<StoredLot>,
     names: Vec<u8>,
+    /// The indexes of `lots`, by [`Self::hash_lot`].
+    indexes: hashbrown::HashTable<u32>,
     held_lots: HeldLots,
 }
 
@@ -78,12 +81,30 @@ impl LotTable {
             table.names.extend_from_slice(lot);
             Ok(ControlFlow::Continue(()))
         })?;
+        let mut hashes = vec![0; table.lots.len()];
+        for item_lots in table.items.values() {
+            for index in item_lots.indexes.clone() {
+                hashes[index] = table.hash_lot(item_lots, table.get_encoded_name(index));
+            }
+        }
+        table.indexes = hashbrown::HashTable::with_capacity(hashes.len());
+        for (index, &hash) in hashes.iter().enumerate() {
+            (table.indexes).insert_unique(hash, index as u32, |&index| hashes[index as usize]);
+        }
         Ok(table)
+    }
+
+    fn hash_lot(&self, item_lots: &ItemLots, lot: &[u8]) -> u64 {
+        (self.items.hasher()).hash_one((item_lots.indexes.start, lot))
+    }
+
+    fn get_encoded_name(&self, index: usize) -> &[u8] {
+        &self.names[self.lots[index].name.clone()]
     }
 
     /// Returns the name of the lot with a [`LotExpiry::lot_index`].
     pub fn get_name(&self, lot_index: u32) -> Result<String, ViewError> {
-        let name = &self.names[self.lots[lot_index as usize].name.clone()];
+        let name = self.get_encoded_name(lot_index as usize);
         let [name] = decode_key(&[&[Table::Lot as u8], name].concat())?;
         Ok(name)
     }
@@ -119,15 +140,18 @@ impl LotTable {
                 return Ok(LotState::Held);
             }
         }
-        let lots = &self.lots[item_lots.indexes.clone()];
-        let Ok(index) = lots.binary_search_by_key(&lot, |lot| &self.names[lot.name.clone()]) else {
+        let is_match = |&index: &u32| {
+            item_lots.indexes.contains(&(index as usize))
+                && self.get_encoded_name(index as usize) == lot
+        };
+        let Some(&lot_index) = self.indexes.find(self.hash_lot(item_lots, lot), is_match) else {
             return Ok(LotState::Usable(None));
         };
-        Ok(match lots[index] {
+        Ok(match self.lots[lot_index as usize] {
             StoredLot { is_held: true, .. } => LotState::Held,
             StoredLot { last_day, .. } => LotState::Usable(last_day.map(|last_day| LotExpiry {
                 last_day,
-                lot_index: (item_lots.indexes.start + index) as u32,
+                lot_index,
             })),
         })
     }
