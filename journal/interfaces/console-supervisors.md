@@ -24,6 +24,12 @@ Cases that the first list lacked:
 - An amendment that enlarges a dispatch after a short receipt, which the rules pass on to the loss.
 - A count that is dated before a large issue. It is compared with the balance at its time, as far as the node's history shows that.
 
+A throwaway random search then sent about 1,400 accepted writes with the limit 0, and checked that no clerk's write reduced stock plus transit. It found that a move which is
+dated before its destination's count leaves its source and adds nothing. Reading the ledger's code found two more: a whole line of a shipment of several lines seemed
+to lose the difference to the largest one, and under rules 1 to 4 a short acceptance seemed to have no open line.
+
+Still unmeasured: a reversal or an amendment that a later count makes the ledger skip at one end. The rules flag or reconcile that row.
+
 The measure errs upwards. A stocktake that is saved after a later delivery seems to lack that delivery, and asks for a supervisor.
 A clerk can still issue goods to nobody; only history shows that.
 

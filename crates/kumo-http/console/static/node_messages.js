@@ -21,6 +21,7 @@ const VALUE_PATTERNS = {
   time: "\\d{4}-\\S+Z",
   clause: ".+?",
   list: ".+",
+  names: ".+",
 };
 const NAME_PATTERN = '"(?:[^"\\\\]|\\\\.)*"|“[^”]*”|[^ ]+';
 const TIME_PATTERN = /\d{4}-\d\d-\d\dT\d\d:\d\d:\d\d(\.\d+)?Z/g;

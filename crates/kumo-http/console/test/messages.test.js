@@ -117,7 +117,7 @@ test("each pattern of a node's message occurs in the sources", () => {
   // Rust continues a string after a backslash and a line break.
   const text = removeQuotes([...sources, SOURCE].join("\n").replace(/\\\n\s*/g, ""));
   for (const [name, pattern] of Object.entries(readAreas("en").node)) {
-    for (const fragment of removeQuotes(pattern).split(/\{\w+\}|, /))
+    for (const fragment of removeQuotes(pattern).split(/\{\w+\}|[,:] /))
       assert.ok(text.includes(fragment.trim()), `node:${name} has “${fragment}”, which no source has`);
   }
 });

@@ -229,6 +229,12 @@ test("an offline device's notices, refusals and printed pages are in Arabic", NE
   await page.evaluate(() => Object.assign(window, { print() {} }));
   await findButton(dialog, translate("common:print")).tap();
   assert.match(`${await page.locator("#printout").textContent()}`, /^إشعار التسليم الأولى/);
+  const warning = await page.evaluate(async ({ path, message }) => (await import(path)).translateMessage(message), {
+    path: "/console/node_messages.js",
+    message:
+      'only 2 of 3 hubs can vote (unreachable: "hub"), and the loss of one more stops confirmation; a new clause',
+  });
+  assert.match(warning, /^الخوادم .* ٢ من ٣ .*يوقف التأكيد \(التفاصيل بالإنجليزية: \u2068a new clause\u2069\)$/);
   await device.stop();
   await page.locator("#notice", { hasText: translate("shell:kumoNodeDoesNotAnswer") }).waitFor();
   await inspectArabicPage("stopped node");

@@ -2,15 +2,15 @@
 //!
 //! A write-off takes goods out of stock and transit without issuing them. No gain offsets one.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use kumo_ledger::audit::{PrunedTargets, TargetSearch, update_observed_quantities};
 use kumo_ledger::operation::{
-    Action, Amendment, Count, Decision, DecisionKind, Line, Movement, MovementKind, Operation,
-    Target, decode_operations,
+    Action, Amendment, Count, Decision, DecisionKind, HandoffEnd, Line, Movement, MovementKind,
+    MovementOptions, Operation, Target, decode_operations,
 };
-use kumo_ledger::rows::{DecisionRow, decode_record};
-use kumo_ledger::{query, tag};
+use kumo_ledger::rows::{DecisionRow, StockKey, StockRow, Table, TransitRow, decode_record};
+use kumo_ledger::{has_earlier_rules, query, tag};
 use kumo_log::EntryId;
 use kumo_node::Node;
 use kumo_view::{Conflict, Rows, ViewError, ViewKind, ViewReader};
@@ -62,6 +62,8 @@ pub async fn assess_entries(
                 pruned_targets,
                 has_precheck,
                 has_moved_goods: false,
+                has_counted: false,
+                surpluses: BTreeMap::new(),
                 overrides_protection: false,
                 dispatch_increase: 0,
                 receipt_loss: 0,
@@ -124,6 +126,10 @@ struct Assessor<'a> {
     has_precheck: bool,
     /// Whether an earlier operation of the request may have changed the rows that `reader` shows.
     has_moved_goods: bool,
+    /// Whether the request has had a count.
+    has_counted: bool,
+    /// By row, what its last count has found too much, less the late records of the request.
+    surpluses: BTreeMap<Vec<u8>, u64>,
     /// Whether the present entry does so.
     overrides_protection: bool,
     /// What amendments add to dispatches that have arrived. A short receipt then loses that too.
@@ -161,38 +167,146 @@ impl Assessor<'_> {
 
     fn measure_operation(&mut self, operation: &Operation<'_>) -> ApiResult<u64> {
         match &operation.action {
-            Action::Move(movement) if operation.type_tag == tag::HANDOFF_ACCEPT => {
-                let (name, line) = (
-                    movement
-                        .shipment()
-                        .map_or(&[][..], |shipment| shipment.name),
-                    &movement.lines[0],
-                );
-                Ok(match self.find_open_quantity(name, Some(line))? {
-                    Some(open_quantity) if !self.has_moved_goods => {
-                        open_quantity.saturating_sub(line.quantity)
+            // Its goods may be from recorded fields, which the node replaces.
+            Action::Move(movement)
+                if matches!(
+                    operation.type_tag,
+                    tag::HANDOFF_ACCEPT | tag::HANDOFF_CANCEL
+                ) =>
+            {
+                let is_cancellation = operation.type_tag == tag::HANDOFF_CANCEL;
+                let name = movement
+                    .shipment()
+                    .map_or(&[][..], |shipment| shipment.name);
+                let (line, options) = (&movement.lines[0], movement.options);
+                let end = HandoffEnd {
+                    name,
+                    is_cancellation,
+                    quantity: (!is_cancellation).then_some(line.quantity),
+                    destination: None,
+                    options,
+                };
+                Ok(match self.measure_handoff_end(operation, &end)? {
+                    Some(loss) => loss,
+                    None if options.is_additional || is_cancellation => {
+                        self.measure_movement(operation.type_tag, movement)?
                     }
-                    None if movement.options.is_additional && !self.has_moved_goods => 0,
                     // An early acceptance loses whatever its dispatch turns out to have more.
-                    _ => UNKNOWN_QUANTITY,
+                    None => UNKNOWN_QUANTITY,
                 })
             }
             Action::Move(movement) => {
                 self.overrides_protection |= movement.options.overrides_escrow;
-                Ok(sum_losses(std::slice::from_ref(operation), 1))
+                self.measure_movement(operation.type_tag, movement)
             }
-            Action::EndHandoff(end) => Ok(
-                match (end.quantity, self.find_open_quantity(end.name, None)?) {
-                    (None, _) => 0,
-                    _ if self.has_moved_goods => UNKNOWN_QUANTITY,
-                    (Some(quantity), Some(open_quantity)) => open_quantity.saturating_sub(quantity),
-                    (Some(_), None) => self.measure_missing_subject(),
-                },
-            ),
-            Action::Count(count) => self.measure_count(count),
+            Action::EndHandoff(end) => {
+                let loss = self.measure_handoff_end(operation, end)?;
+                Ok(loss
+                    .unwrap_or_else(|| end.quantity.map_or(0, |_| self.measure_missing_subject())))
+            }
+            Action::Count(count) => {
+                self.has_counted = true;
+                self.measure_count(count)
+            }
             Action::Decide(decision) => self.measure_decision(decision),
             _ => Ok(0),
         }
+    }
+
+    fn measure_movement(&mut self, type_tag: u8, movement: &Movement<'_>) -> ApiResult<u64> {
+        let mut sum = 0u64;
+        for line in movement.lines.iter() {
+            let loss = (-compute_gain(type_tag, movement, line)).max(0) as u64;
+            sum = sum.saturating_add(loss + self.measure_late_arrival(movement, line)?);
+        }
+        Ok(sum)
+    }
+
+    /// Goods that arrived before the last count leave their source, and add nothing. They are lost unless it found them.
+    fn measure_late_arrival(&mut self, movement: &Movement<'_>, line: &Line<'_>) -> ApiResult<u64> {
+        let Some(destination) = movement.destination else {
+            return Ok(0);
+        };
+        let (key, options) = (line.get_key(destination), &movement.options);
+        let taken_quantity = match (movement.kind, movement.source) {
+            (MovementKind::Receipt(_), _) => line.quantity.min(line.expected),
+            (_, Some(source)) if !self.precedes_count(options, line.get_key(source))? => {
+                line.quantity
+            }
+            _ => return Ok(0),
+        };
+        if self.has_counted
+            && (options.occurred_at.is_some() || options.precedes_count(destination))
+        {
+            return Ok(taken_quantity);
+        }
+        if !self.precedes_count(options, key)? {
+            return Ok(0);
+        }
+        let [site, item, lot] = key.names().map(convert_name);
+        let variance = query::get_stock(self.reader, site, item, lot)?.count_variance;
+        let surplus = (self.surpluses.entry(Table::Stock.encode_key(&key.names())))
+            .or_insert(variance.max(0) as u64);
+        let found_quantity = taken_quantity.min(*surplus);
+        *surplus -= found_quantity;
+        Ok(taken_quantity - found_quantity)
+    }
+
+    /// Whether the last count of the row `key` includes a movement with `options`.
+    fn precedes_count(&self, options: &MovementOptions<'_>, key: StockKey<'_>) -> ApiResult<bool> {
+        let Some(time) = options
+            .occurred_at
+            .filter(|_| !has_earlier_rules(self.reader))
+        else {
+            return Ok(options.precedes_count(key.site));
+        };
+        let value = self.reader.get(&Table::Stock.encode_key(&key.names()))?;
+        let row =
+            StockRow::decode(value.as_deref().unwrap_or_default()).map_err(ViewError::from)?;
+        Ok(options.precedes_count(key.site) || row.counted_at() > Some(time))
+    }
+
+    /// Returns the greatest loss of the open lines that `end` may select, if there are any.
+    fn measure_handoff_end(
+        &mut self,
+        operation: &Operation<'_>,
+        end: &HandoffEnd<'_>,
+    ) -> ApiResult<Option<u64>> {
+        let may_lose_goods = end.quantity.is_some()
+            || end.options.occurred_at.is_some()
+            || end.options.before_count.is_some();
+        if may_lose_goods && self.has_moved_goods {
+            return Ok(Some(UNKNOWN_QUANTITY));
+        }
+        if has_earlier_rules(self.reader) {
+            let request = query::PageRequest {
+                after: None,
+                limit: usize::MAX,
+            };
+            let handoffs = query::list_handoffs(self.reader, request)?.items;
+            let handoff = handoffs
+                .iter()
+                .find(|handoff| handoff.handoff.as_bytes() == end.name);
+            return Ok(handoff.map(|handoff| {
+                handoff
+                    .quantity
+                    .saturating_sub(end.quantity.unwrap_or(u64::MAX))
+            }));
+        }
+        let Some(value) = self.reader.get(&Table::Transit.encode_key(&[end.name]))? else {
+            return Ok(None);
+        };
+        let row = TransitRow::decode(&value).map_err(ViewError::from)?;
+        let instance = operation.observed.client_instance;
+        let mut lines = Vec::from_iter(row.open_lines());
+        lines.retain(|line| instance.is_none_or(|instance| instance == row.compute_instance(line)));
+        let mut max_loss = None;
+        for line in lines {
+            max_loss = max_loss.max(Some(
+                self.measure_movement(operation.type_tag, &end.build_receipt(*line))?,
+            ));
+        }
+        Ok(max_loss)
     }
 
     /// Without the precheck, the operation is saved, and may apply once its subject has arrived.
@@ -203,18 +317,13 @@ impl Assessor<'_> {
         }
     }
 
-    /// Returns the largest line in transit under `name`. With `goods`, it must have that item and lot.
-    fn find_open_quantity(&self, name: &[u8], goods: Option<&Line<'_>>) -> ApiResult<Option<u64>> {
+    fn is_in_transit(&self, name: &[u8], goods: &Line<'_>) -> ApiResult<bool> {
         let shipments = query::get_shipments(self.reader, convert_name(name))?;
-        let lines = shipments.iter().flat_map(|shipment| &shipment.lines);
-        Ok(lines
-            .filter(|line| {
-                goods.is_none_or(|goods| {
-                    [goods.item, goods.lot] == [line.item.as_bytes(), line.lot.as_bytes()]
-                })
-            })
-            .map(|line| line.quantity)
-            .max())
+        let mut lines = shipments.iter().flat_map(|shipment| &shipment.lines);
+        Ok(
+            lines
+                .any(|line| [goods.item, goods.lot] == [line.item.as_bytes(), line.lot.as_bytes()]),
+        )
     }
 
     /// The ledger first applies the variance from the observed balance, and a reconcile may then replace the present one.
@@ -289,11 +398,7 @@ impl Assessor<'_> {
         self.overrides_protection |= increase > 0 && movement.options.overrides_escrow;
         match movement.kind {
             MovementKind::Receipt(_) => self.receipt_loss = self.receipt_loss.saturating_add(loss),
-            MovementKind::Dispatch(shipment)
-                if self
-                    .find_open_quantity(shipment.name, Some(&line))?
-                    .is_none() =>
-            {
+            MovementKind::Dispatch(shipment) if !self.is_in_transit(shipment.name, &line)? => {
                 self.dispatch_increase = self.dispatch_increase.saturating_add(increase)
             }
             _ => {}

@@ -228,6 +228,84 @@ fn each_kind_of_write_off_needs_a_supervisor_on_an_offline_device() {
 }
 
 #[test]
+fn a_late_record_writes_off_what_the_count_at_its_destination_has_not_found() {
+    let node = TestNode::start_founder();
+    add_accounts(&node);
+    node.run_json(&["account", "limit", "0"]);
+    let clerk = Session::open(&node, "amina");
+    for operation in [
+        build_receive("north", "rice", 500),
+        build_offer("rice"),
+        build_count("south", "rice", 40),
+    ] {
+        clerk.post_operation(operation).expect_ok();
+    }
+    let movement = json!({"type": "stock.move", "from": "north", "to": "south", "item": "rice", "quantity": 100});
+    let acceptance = json!({"type": "handoff.accept", "handoff": "rice"});
+    for operation in [movement, acceptance, build_receipt("rice", 100, 100)] {
+        for fields in [
+            json!({"before_count": ["south"]}),
+            json!({"occurred_at": "2020-01-01T00:00:00Z"}),
+        ] {
+            (clerk.post_operation(add_fields(operation.clone(), fields))).assert_error(
+                403,
+                "supervisor_required",
+                "a write-off of 60 ",
+            );
+        }
+    }
+    let part = add_fields(
+        build_receipt("rice", 40, 40),
+        json!({"before_count": ["south"]}),
+    );
+    (clerk.post_entries(OPERATIONS, &[part.clone(), part.clone()], &[])).assert_error(
+        403,
+        "supervisor_required",
+        "a write-off of 40 ",
+    );
+    clerk.post_operation(part.clone()).expect_ok();
+    clerk
+        .post_operation(part)
+        .assert_error(403, "supervisor_required", "a write-off of 40 ");
+}
+
+#[test]
+fn an_acceptance_is_compared_with_its_own_line() {
+    let node = TestNode::start_founder();
+    add_accounts(&node);
+    let lines = json!([{"item": "oil", "quantity": 5}, {"item": "rice", "quantity": 500}]);
+    node.write_confirmed(&[
+        build_receive("north", "oil", 5),
+        build_receive("north", "rice", 500),
+        json!({"type": "shipment.dispatch", "shipment": "w", "from": "north", "to": "south", "lines": lines}),
+    ]);
+    let (clerk, handoffs) = (
+        Session::open(&node, "amina"),
+        node.get_items("/v1/handoffs?instances=true"),
+    );
+    let accept_line = |index: usize| {
+        clerk.post_operation(json!({"type": "handoff.accept", "handoff": "w", "quantity": 5, "instance": handoffs[index]["instance"]}))
+    };
+    accept_line(1).assert_error(403, "supervisor_required", "a write-off of 495 ");
+    accept_line(0).expect_ok();
+}
+
+#[test]
+fn a_short_acceptance_needs_a_supervisor_under_earlier_rules() {
+    let node = TestNode::start_with_rules(4);
+    add_accounts(&node);
+    node.write_confirmed(&[build_receive("north", "rice", 500), build_offer("rice")]);
+    let clerk = Session::open(&node, "amina");
+    let accept = |quantity| {
+        clerk.post_operation(
+            json!({"type": "handoff.accept", "handoff": "rice", "quantity": quantity}),
+        )
+    };
+    accept(40).assert_error(403, "supervisor_required", "a write-off of 60 ");
+    accept(99).expect_ok();
+}
+
+#[test]
 fn routine_work_needs_no_supervisor() {
     let node = TestNode::start_founder();
     add_accounts(&node);
