@@ -8,6 +8,8 @@ import { addDetail, createActions, createButton, createElement, createName, crea
 import { openListDialog } from "./history.js";
 import { formatMessage } from "./i18n.js";
 import { isKnownName, listOwnSites } from "./names.js";
+import { createOrderButton } from "./order_forms.js";
+import { MIN_RULES_VERSION as MIN_ORDER_RULES_VERSION } from "./orders.js";
 import { createIssueButton, createReceiveStockButton } from "./pages.js";
 import { createReceiveButton } from "./receiving.js";
 import { canAdminister } from "./signin.js";
@@ -24,7 +26,7 @@ function createTile(job, element) {
     createElement("strong", {}, label),
     createElement("small", {}, formatMessage(`home:hint.${job}`)),
   );
-  return Object.assign(element, { className: `tile ${job}`, ariaLabel: label });
+  return Object.assign(element, { className: `job ${job}`, ariaLabel: label });
 }
 
 /** Offers a scan, the shipments that are in transit to `site`, and goods without a waybill. @param {string} site @param {string[]} ownSites @param {boolean} isAdmin */
@@ -80,7 +82,13 @@ export async function renderHome({ site }, status) {
         ? createButton("count", () => openSheet(site))
         : createElement("a", { href: "#stocktake" }),
     ),
-    createTile("order", createElement("a", { href: "#orders" })),
+    // The Orders page explains earlier rules.
+    createTile(
+      "order",
+      (status.rules_version ?? 0) >= MIN_ORDER_RULES_VERSION
+        ? createOrderButton("order", ownSites)
+        : createElement("a", { href: "#orders" }),
+    ),
   ];
-  return { elements: [createElement("div", { className: "tiles" }, ...tiles)], next: null };
+  return { elements: [createElement("div", { className: "jobs" }, ...tiles)], next: null };
 }

@@ -27,7 +27,7 @@ import { createOperationButton } from "./writes.js";
  * @typedef {{site: string, order: string, from: string | null, state: string, created_at: string | null, lines: OrderedLine[]}} Order
  */
 
-const MIN_RULES_VERSION = 7;
+export const MIN_RULES_VERSION = 7;
 /** The dialog of an order has its further lines. */
 const MAX_LISTED_LINE_COUNT = 4;
 

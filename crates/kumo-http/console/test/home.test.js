@@ -39,8 +39,8 @@ function readStock() {
 }
 
 test("the console opens with four large jobs, which fit a tablet without scrolling", async () => {
-  await page.locator(".tile").first().waitFor();
-  assert.deepEqual(await page.locator(".tile strong").allTextContents(), ["Issue", "Receive", "Count", "Order"]);
+  await page.locator(".job").first().waitFor();
+  assert.deepEqual(await page.locator(".job strong").allTextContents(), ["Issue", "Receive", "Count", "Order"]);
   assert.deepEqual(await page.locator("nav a").allTextContents(), ["Home", "All pages"]);
   for (const [width, height] of [
     [600, 960],
@@ -48,7 +48,7 @@ test("the console opens with four large jobs, which fit a tablet without scrolli
     [1024, 768],
   ]) {
     await page.setViewportSize({ width, height });
-    for (const tile of await page.locator(".tile").all()) {
+    for (const tile of await page.locator(".job").all()) {
       const box = await tile.boundingBox();
       assert.ok(
         box && Math.min(box.width, box.height) >= MIN_TILE_PIXELS && box.y + box.height <= height,
@@ -58,7 +58,7 @@ test("the console opens with four large jobs, which fit a tablet without scrolli
   }
 });
 
-test("a clerk issues, receives and counts at the device's site", NEWEST_RULES_ONLY, async () => {
+test("a clerk issues, receives, counts and orders at the device's site", NEWEST_RULES_ONLY, async () => {
   const lines = [{ item: "soap", quantity: 30 }];
   hub.writeConfirmed([
     { type: "shipment.dispatch", shipment: "WB-1", from: "depot", to: device.site, lines },
@@ -96,6 +96,11 @@ test("a clerk issues, receives and counts at the device's site", NEWEST_RULES_ON
   await findButton(page, "Save").tap();
   await waitForWrite("Count 1 lot");
   assert.equal(readStock(), "rice: 86, soap: 28");
+  await findButton(page, "Order").tap();
+  await page.getByLabel("Order: rice").fill("200");
+  await page.locator("dialog [name=from]").fill("depot");
+  await findButton(page, "Save").tap();
+  await waitForWrite("Order 200 × rice from depot");
   assert.equal(await page.locator("dialog[open]").count(), 0);
   await saveScreenshot("console", true);
   await hub.start();
