@@ -18,7 +18,16 @@ All runs shared their machine with builds, at load averages of 30 to 250. Bytes 
 | Merged messages every 5 s | 6.2; 0.9 |
 | Merged messages every 10 s, the default, on `starlink` | 6.35; 0.44 |
 
-The goal of 6 in both directions together is not shown. The last run lasted 40 s, so one message more or less changes it by a quarter.
+The last run lasted 40 s, so one message more or less changes it by a quarter. Later runs of 80 to 120 s, after a warmup of at least 50 s, met the goal of 6 in both directions together:
+
+| Link and keys | Down; up, kbit/s |
+| --- | --- |
+| `starlink`, with keys that the node issues, as for the console | 2.88; 0.28 |
+| `field` and `bgan`, the same | 2.91; 0.45 and 2.86; 0.46 |
+| `starlink`, with client-chosen keys, whose random bytes no codec shrinks | 5.39; 0.39 |
+| The same with `--packets` | **23.6; 1.9** |
+
+The last row was not traced. With `--packets` the benchmark delays a TCP connection that was opened without delay, so the hub probably still took it for a local one.
 
 In the second run, a message had 3,250 bytes for 140 entries, of which the certificate has 600. Packet headers, acknowledgments and heartbeats were
 1.9 kbit/s in both directions together, and the hub sent a progress report every 10 s.

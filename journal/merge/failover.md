@@ -67,6 +67,10 @@ takes 0.67 s, and a confirmation 0.85 s more. A write from 0.5 s before the fail
 per second that it has missed, on a connection that sends 32 KiB in its first round trip. Only a second open uplink would save the handshake. It would double a
 camp's idle traffic and a hub's links, and was not built.
 
+**Real camps meet 4 s on `field`.** With 5 hubs, 15 camps of one device and a truck, `--packets --kill leader --silent` gave a write's p99 of 3.3 s, at a load of about 200. It was 4.2 s while hubs still
+[reported slow uplinks falsely](uplink-choice.md#options-for-measuring), and one camp then also lost a packet of its handshake, which costs 1.5 s. On `bgan` the two runs took 6.0 and 7.6 s, with a median of 1.7 and 2.0.
+There the detection, the handshake and the confirmation take three round trips and the election's rest, 4.2 s (computed), before the camp has downloaded what it missed.
+
 [Light camps](large-fleet.md) have their own replication code, and take no merged checkpoints, so none of these changes reaches them.
 
 **Five trucks** were not run again. A truck then downloads its 4.4 MB and the other four backlogs, 5.9 MB, which take 41 s of its link. The measured 40.6 s are that floor.

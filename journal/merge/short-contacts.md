@@ -48,6 +48,23 @@ did not arrive whole. In the first contact, three devices sent first packets of 
 | Keep every uplink for that long | Not built. A fast link loses little by a handshake, and its failover would wait for the open connection's chance. |
 
 
+### Results
+
+The last rows ran on all cores at a load average of about 200. Their outages were shortened to 20 and 25 s, which changes no contact's capacity. Each cell has every run.
+
+| Build | 10,000 operations; 10 kbit/s, 30 s at a time | 20,000 operations; 2G with 10% loss, 10 s at a time |
+| --- | --- | --- |
+| Before | 1,297 in five contacts: 4% | 11 contacts: 18% |
+| The connection is kept, and other dials wait | 4.5 contacts: 36% | 5.1 contacts: 38% |
+| Also the controller's gains, a hub that waits for a slow message, and no subflows | Confirmed within three contacts. The emulator was starved, and the truck's download did not end. | 3.7 contacts: 53% |
+| **Also one handshake until the hub's first status** | 2.9 contacts: **57%**; not merged after 3 | 3.8 and 3.3 contacts: **51 and 60%** |
+| In those runs, a whole contact after the first | 82% | 63 and 67% on average |
+
+With 10 s at a time at 10 kbit/s, 6,000 operations had not merged after seven contacts, so their share was under 42%. From the third contact on, data packets took 54 to 87% of each.
+
+**The first contact stands in the way of 60%.** The benchmark's truck left on a fast link, so it does not know that this one is thin. It confirmed 448 operations in that contact.
+SYNs to 15 hubs and their answers took 10.9 kB of it, and QUIC's handshakes 7.4 kB. A relay that has seen the link before dials one hub. Fewer dials at a return would slow every return on a fast link,
+which starts its upload one round trip after the link does. SYNs still take 4% of a later contact of 30 s, and 10 to 20% of one of 10 s.
 
 ### What failed
 
@@ -65,6 +82,8 @@ did not arrive whole. In the first contact, three devices sent first packets of 
   The relay's other dials then kept deferring to the connection that had ended, and lost the next contact too.
 - **A device opened a subflow on the same thin link,** misled by its queue, and took a third of a contact. A relay that expects an outage now tries none.
 - **A deferred dial could starve.** It waited 12 to 24 s after the first answer, which is longer than a contact, so a site never left a dead hub. The hub whose deferral has ended is now dialed at once.
+- **A searching device's deferral outlasted its turn,** which is 3 s. Such a device now only omits QUIC's early packet.
+- **One merged message that did not decode** made a camp take whole packs for the life of its link, which now lasts through outages. The truck's download then exceeded its upload. It asks again after five minutes.
 - Packets that were sent into an outage counted against the site's budget, at up to 2.7 kB/s. That was found by reading.
 
 ## A change of hub

@@ -33,6 +33,9 @@ Only the chosen ones were built. The other figures are computed.
 A starved link emulator once made all 15 hubs report a slow uplink, and each relay tried them in turn. A delay now counts only beyond twice that of the opposite direction,
 and a relay waits five minutes at its second slow hub.
 
+**A longer path looked like a queue.** When a benchmark began to delay the links between busy hubs, the idle direction's base delay followed the change, and the busy one's did not. Two clusters of five hubs
+reported a slow uplink eight times within 35 s, and their camps moved. Both bases now move together, and a sample without its opposite delay does not count. The same two runs then had no report.
+
 ## Dividing bytes instead of logs
 
 Dividing the logs among uplinks would split the coded stream's model, and deliver entries before their dependencies. Downloads would need
@@ -41,6 +44,8 @@ The price is head-of-line blocking: every segment waits for the bytes that the r
 
 - With 512 and 10,000 kbit/s, the first version took 3.8 s, and 13.3 s with 50 and 10,000. A TCP link with a round trip under 10 ms had a LAN's window of 512 KiB, and
   had taken 244 kB before the subflow opened. Such an uplink now gets that window only once it has delivered 2 MB/s. The goal of 3 s is missed so far: the relay's uplink still carries 190 to 275 kB, and no run had idle cores.
+- With `kumo bench merge --uplink kbit=512,rtt_ms=4 --extra-uplinks 1 --extra-uplink kbit=10000` and 240,000 operations, at a load of 300, the merge took 3.6 s where the relay had the slow
+  uplink, and 2.1 s where it had the fast one. The subflow opened 0.85 s after the link, since saturation must last for 0.45 s before the probes. The change of relay followed, with a new stream.
 - After misleading probes, the first planner tried the next four devices, and the next. It now waits five minutes.
 - In one of two downloads, a round missed one of two equal uplinks. The rate controller empties its queue once per period, which is the likely cause. A small site repeats the round once.
 
