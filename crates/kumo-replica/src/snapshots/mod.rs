@@ -310,8 +310,7 @@ impl SnapshotManager {
 
     /// Whether the peer of `link` gets or awaits a step, or awaits a later snapshot, instead of its next checkpoints.
     pub fn is_withheld(&self, link: LinkId) -> bool {
-        self.step_supply.is_stepping(link)
-            || (self.uploader.uploads().iter_withheld_links()).any(|other| other == link)
+        self.step_supply.is_stepping(link) || self.uploader.uploads().is_withheld(link)
     }
 
     /// Tells the peers towards the confirmers whether this node accepts steps.

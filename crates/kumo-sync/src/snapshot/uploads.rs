@@ -146,6 +146,11 @@ impl Uploads {
         (self.links.iter()).filter_map(|(link, upload)| upload.is_withheld.then_some(*link))
     }
 
+    /// Whether `link` is one of [`Self::iter_withheld_links`].
+    pub fn is_withheld(&self, link: LinkId) -> bool {
+        (self.links.get(&link)).is_some_and(|upload| upload.is_withheld)
+    }
+
     /// The snapshot that the peer of `link` was last offered.
     pub fn get_offer(&self, link: LinkId) -> Option<&(SharedSnapshot, Supply)> {
         self.links.get(&link)?.offer.as_ref()
