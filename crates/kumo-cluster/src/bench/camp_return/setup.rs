@@ -92,7 +92,12 @@ impl Benchmark {
             .await?;
         self.set_link_state(LinkState::Shaped).await?;
         print_step("waiting until every node is idle");
-        wait_until_idle(cluster, cluster.list_nodes().collect(), IDLE_TIMEOUT).await?;
+        // Among many devices that dial in vain, one is always busy. On other hosts they take no time from the hubs.
+        let nodes = match self.hosts {
+            Some(_) => cluster.list_hubs(),
+            None => cluster.list_nodes(),
+        };
+        wait_until_idle(cluster, nodes.collect(), IDLE_TIMEOUT).await?;
         sync_disk(cluster).await?;
         let status = cluster.get_client(0).get_status().await?;
         ensure!(
