@@ -272,6 +272,7 @@ impl CheckpointSupply {
             entry_count: size.1.saturating_sub(previous_length),
             byte_count: history.estimate_byte_count(indexes.clone()),
             backlog_count: context.peers.get_fleet_backlog(),
+            member_count: chain.membership().member_count() as u64,
         };
         let now = context.env.now();
         (self.pacer).record_growth(now, growth, chain.confirmers().majority());
@@ -340,6 +341,7 @@ impl CheckpointSupply {
             has_budget
                 || (is_uplink && !peer.estimate.is_thin() && self.pacer.is_following(now, link)),
             !has_budget && self.pacer.is_merging(now),
+            has_budget,
         );
         let is_merged =
             is_following || (may_omit && self.merged_streams.is_preferred(link, peer, is_early));

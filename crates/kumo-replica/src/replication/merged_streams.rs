@@ -14,8 +14,12 @@ use kumo_sync::{
 use super::{checkpoint_supply::EncodedCheckpoints, message_jobs::ReplicationJobOutput};
 use crate::context::environment::Environment;
 
-/// Each stream keeps a model of up to 12 MiB. Further links get packs.
+/// The most streams of thin or lagging links, which may each encode a whole merge. Further links get packs.
 const MAX_STREAMS: usize = 32;
+/// The same for the links that follow steady writes. Each stream keeps a model of up to 12 MiB.
+const MAX_FOLLOWING_STREAMS: usize = 128;
+/// Links with a budget may raise the number of those to this.
+const MAX_METERED_STREAMS: usize = 192;
 
 #[derive(Default)]
 pub(crate) struct MergedStreams {
@@ -51,18 +55,35 @@ impl MergedStreams {
         peer.kind != LinkKind::Mesh
             && match self.streams.contains_key(&link) {
                 true => is_useful || peer.estimate.send_rate().is_none(),
-                false => is_useful && self.streams.len() < MAX_STREAMS,
+                false => is_useful && self.count_other_streams() < MAX_STREAMS,
             }
+    }
+
+    fn count_other_streams(&self) -> usize {
+        (self.streams.keys())
+            .filter(|link| !self.following_links.contains(link))
+            .count()
     }
 
     /// Whether `link` gets merged checkpoints to save bytes, although it is fast enough for packs. A merge ends that,
     /// because it would run one encoder for each link.
-    pub fn update_following(&mut self, link: LinkId, is_following: bool, is_merging: bool) -> bool {
+    pub fn update_following(
+        &mut self,
+        link: LinkId,
+        is_following: bool,
+        is_merging: bool,
+        has_budget: bool,
+    ) -> bool {
+        // A link counts from now on, since its stream starts only with its next message.
+        let max_count = match has_budget {
+            true => MAX_METERED_STREAMS,
+            false => MAX_FOLLOWING_STREAMS,
+        };
         if is_merging && self.following_links.contains(&link) {
             self.remove_link(link);
         } else if is_following
             && !self.streams.contains_key(&link)
-            && self.streams.len() < MAX_STREAMS
+            && self.following_links.len() < max_count
         {
             self.following_links.insert(link);
         }
@@ -141,5 +162,24 @@ impl MergedStreams {
         }
         message.checkpoint_count -= index - first_index;
         Some(message)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn links_that_start_to_follow_together_do_not_exceed_the_limit() {
+        let mut streams = MergedStreams::default();
+        let mut count_following = |ids: std::ops::Range<u64>, has_budget| {
+            ids.filter(|id| streams.update_following(LinkId(*id), true, false, has_budget))
+                .count()
+        };
+        assert_eq!(count_following(0..1000, false), MAX_FOLLOWING_STREAMS);
+        assert_eq!(
+            count_following(1000..2000, true),
+            MAX_METERED_STREAMS - MAX_FOLLOWING_STREAMS
+        );
     }
 }

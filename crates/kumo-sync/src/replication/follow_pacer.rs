@@ -14,6 +14,8 @@ const INTERVAL_PER_SIGNATURE: Duration = Duration::from_millis(750);
 const BURST_COUNTS: (u32, u32) = (64, 6);
 /// A merge is in progress while the hubs confirm this many entries, or bytes of entries, in one [`RATE_PERIOD`].
 const MERGE_THRESHOLDS: (u64, u64) = (256, 256 << 10);
+/// Those thresholds are for up to this many members, who write 28 times a second. They grow with a larger fleet.
+const BASE_MEMBER_COUNT: u64 = 1200;
 const RATE_PERIOD: Duration = Duration::from_secs(1);
 /// A merge is also in progress while this many entries are unconfirmed.
 const MIN_MERGE_BACKLOG: u64 = 1024;
@@ -30,6 +32,8 @@ pub struct ChainGrowth {
     pub byte_count: u64,
     /// The entries that are still unconfirmed, here or in the camps.
     pub backlog_count: u64,
+    /// The number of members afterwards.
+    pub member_count: u64,
 }
 
 /// Decides when each uplink of a confirmer gets the checkpoints that nobody waits for.
@@ -54,8 +58,11 @@ impl FollowPacer {
         }
         self.period.1 += growth.entry_count;
         self.period.2 += growth.byte_count;
-        if self.period.1 >= MERGE_THRESHOLDS.0
-            || self.period.2 >= MERGE_THRESHOLDS.1
+        let scale = |threshold: u64| {
+            threshold * growth.member_count.max(BASE_MEMBER_COUNT) / BASE_MEMBER_COUNT
+        };
+        if self.period.1 >= scale(MERGE_THRESHOLDS.0)
+            || self.period.2 >= scale(MERGE_THRESHOLDS.1)
             || growth.backlog_count >= MIN_MERGE_BACKLOG
         {
             self.merging_until = now + MERGE_TAIL_DURATION;
@@ -141,6 +148,24 @@ mod tests {
             let message_count = count_messages(&mut pacer, interval_ms, entry_count);
             let is_following = pacer.is_following(Duration::from_secs(60), LINK);
             assert_eq!((message_count, is_following), expected);
+        }
+    }
+
+    #[test]
+    fn the_steady_writes_of_a_large_fleet_are_no_merge() {
+        for (member_count, entry_count, is_merging) in [
+            (1200, 280, true),
+            (12_000, 280, false),
+            (12_000, 2800, true),
+        ] {
+            let growth = ChainGrowth {
+                entry_count,
+                member_count,
+                ..ChainGrowth::default()
+            };
+            let mut pacer = FollowPacer::default();
+            pacer.record_growth(Duration::ZERO, growth, 8);
+            assert_eq!(pacer.is_merging(Duration::ZERO), is_merging);
         }
     }
 
