@@ -109,6 +109,8 @@ async fn connect_target(network: &Network, inbound: &Route) -> io::Result<TcpStr
         let socket = create_socket(inbound.compute_buffer_size())?;
         socket.bind(SocketAddr::new(client.listen_address.ip(), 0))?;
         socket
+    } else if network.profile.has_fast_network {
+        create_socket(inbound.compute_buffer_size())?
     } else {
         // A real network needs its whole window, but unsent bytes must still wait in the node.
         let socket = create_socket(None)?;

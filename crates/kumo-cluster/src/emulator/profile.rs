@@ -95,6 +95,8 @@ pub struct LinkProfile {
     pub uses_tunnel: bool,
     /// Whether the trucks are on the LAN of the first camp, and behind its uplink.
     pub is_truck_in_camp: bool,
+    /// Whether the real network adds no delay on the way to other hosts, so that the emulated links are the whole path.
+    pub has_fast_network: bool,
     /// The index of a hub that has an uplink like a camp's.
     pub uplinked_hub: Option<usize>,
 }
@@ -228,6 +230,7 @@ impl LinkArgs {
             site_link: apply(self.site_link, site_link),
             uses_tunnel: self.packets,
             is_truck_in_camp: self.truck_in_camp,
+            has_fast_network: false,
             uplinked_hub: None,
         }
     }

@@ -34,6 +34,8 @@ const FIRST_MESSAGE_BYTES: usize = 4 << 10;
 const MAX_UNCERTIFIED_MERGED_COUNT: usize = 256;
 /// A subscriber that lacks this many entries outside the shared coded stream gets them merged.
 const MIN_MERGED_REPLAY_ENTRIES: u64 = 16_384;
+/// From this backlog on, slow links soon get steps. Until then they get packs, since an encoder for each took four cores.
+const MIN_LARGE_MERGE_BACKLOG: u64 = 2 << 20;
 /// The smallest pack from which it pays to remove the entries that the subscriber stores.
 const MIN_PARTIAL_PACK_BYTES: usize = 8 << 10;
 /// The fewest entries that a subscriber must store for packs to be decoded in search of them.
@@ -323,13 +325,18 @@ impl CheckpointSupply {
         let is_early = subscriber.is_ahead_of_fast_forward(peer);
         let is_paused =
             (self.paused_links.get(&link)).is_some_and(|count| count.is_none() || !is_early);
+        let is_large_merge = context.peers.get_fleet_backlog() >= MIN_LARGE_MERGE_BACKLOG;
+        if is_paused && is_large_merge {
+            // Steps will take minutes, so its model is freed.
+            self.merged_streams.remove_link(link);
+        }
         if is_paused || self.merged_streams.is_encoding(link) {
             return Delivery::Later;
         }
         if let Some(message) = self.merged_streams.take_message(link, first_index) {
             return Delivery::Encoded(message);
         }
-        let awaited_count = exchange.count_awaited_entries(link, |log| chain.get_log_length(log));
+        let awaited_count = exchange.count_awaited_entries(link, chain).confirmed_count;
         // Both ends encode such packs again, which pays on an uplink but not on a site's LAN.
         let may_omit =
             subscriber.allows_partial_packs && context.storage.is_confirmer(&context.env.key());
@@ -395,6 +402,7 @@ impl CheckpointSupply {
         // Most bytes of small checkpoints are hashes, which a merged message omits.
         let max_bytes = compute_message_bytes(peer) * if is_following { 16 } else { 4 };
         if (is_merged || is_replay())
+            && (!is_large_merge || has_budget)
             && follows_chain()
             && let Some(items) = read_certified_items(
                 &context.storage,

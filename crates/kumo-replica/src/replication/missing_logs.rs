@@ -22,7 +22,7 @@ pub(crate) use self::range_waivers::{describe_needed_waiver, list_needed_waivers
 pub use self::waivers::{Waiver, has_released_entries};
 use crate::{
     context::{Context, storage::ChainStorage},
-    replication::forks::Forks,
+    replication::{forks::Forks, lag::get_known_checkpoint_count},
     rpc::{Call, Destination, router::is_reachable, send_request},
 };
 
@@ -154,8 +154,8 @@ pub(crate) struct MissingLogs {
     scan_inputs: [u64; 3],
     /// When this process first missed each entry.
     first_missed_at: BTreeMap<EntryId, Duration>,
-    /// When a scan last found a backlog above [`MIN_MERGE_BACKLOG`].
-    merge_seen_at: Option<Duration>,
+    /// When the backlog last fell to [`MIN_MERGE_BACKLOG`], or [`Duration::MAX`] while it is larger.
+    merge_end: Duration,
     answers: HolderAnswers,
     /// The checkpoint count at which this node had saved all that the waivers of ranges require of it.
     recovered_count: u64,
@@ -228,8 +228,7 @@ impl MissingLogs {
     /// Whether `id` has been missing for `delay` since the last large merge, or for [`MERGE_DELAY`].
     fn is_overdue(&self, now: Duration, id: &EntryId, delay: Duration) -> bool {
         self.first_missed_at.get(id).is_some_and(|&time| {
-            let start = self.merge_seen_at.map_or(time, |seen_at| seen_at.max(time));
-            now >= (start + delay).min(time + MERGE_DELAY)
+            now >= (self.merge_end.max(time).saturating_add(delay)).min(time + MERGE_DELAY)
         })
     }
 
@@ -262,6 +261,16 @@ impl MissingLogs {
         if std::mem::replace(&mut self.scan_inputs, inputs) != inputs {
             self.scan_count = 0;
         }
+        // A hub that lags holds more than the camps have left, and its missing entries are in later checkpoints.
+        let (peers, held_count) = (&context.peers, context.storage.graph().counts().held);
+        let is_merging = context.storage.is_confirmer(&context.env.key())
+            && peers.get_fleet_backlog() > MIN_MERGE_BACKLOG
+            && (peers.get_fleet_backlog() > held_count
+                || get_known_checkpoint_count(&context.storage, peers) > chain.checkpoint_count());
+        match is_merging {
+            true => (self.merge_end, self.scan_count) = (Duration::MAX, 0),
+            false => self.merge_end = self.merge_end.min(now),
+        }
         if staged_count == 0 {
             self.answers.clear();
             return self.first_missed_at.clear();
@@ -277,12 +286,6 @@ impl MissingLogs {
             .env
             .wake_at(now + SCAN_INTERVAL.compute_delay(self.scan_count));
 
-        let held_count = context.storage.graph().counts().held;
-        if context.storage.is_confirmer(&context.env.key())
-            && context.peers.get_fleet_backlog() > held_count.max(MIN_MERGE_BACKLOG)
-        {
-            (self.merge_seen_at, self.scan_count) = (Some(now), 0);
-        }
         let missing = find_missing_entries(&context.storage, sources);
         self.send_queries(context, sources.fleet, &missing);
         let get_time = |id: &EntryId| (*id, *self.first_missed_at.get(id).unwrap_or(&now));
@@ -503,14 +506,12 @@ impl MissingLogs {
         }
         // An upload that waits for credit at another confirmer is not interrupted.
         let is_merging = context.peers.get_fleet_backlog() > context.storage.graph().counts().held;
-        for (writer, mut ids) in find_missing_entries(&context.storage, sources) {
+        let is_due = |writer: PublicKey, id: &EntryId| {
+            writer == context.env.key() || self.is_overdue(context.env.now(), id, REPORT_DELAY)
+        };
+        for (writer, mut ids) in select_missing_entries(&context.storage, sources, is_due) {
             let is_own = writer == context.env.key();
-            ids.retain(|id| is_own || self.is_overdue(context.env.now(), id, REPORT_DELAY));
-            let Some(name) = context
-                .storage
-                .find_name(&writer)
-                .filter(|_| !ids.is_empty())
-            else {
+            let Some(name) = context.storage.find_name(&writer) else {
                 continue;
             };
             ids.retain(|id| !has_own_detached_entries(context, &id.log));
@@ -558,9 +559,18 @@ fn has_own_detached_entries(context: &Context, log: &LogId) -> bool {
 }
 
 fn find_missing_entries(storage: &ChainStorage, sources: &EntrySources<'_>) -> MissingEntries {
+    select_missing_entries(storage, sources, |_, _| true)
+}
+
+/// The missing entries for which `is_selected` holds, given the writer that waits. It precedes the search of every link.
+fn select_missing_entries(
+    storage: &ChainStorage,
+    sources: &EntrySources<'_>,
+    is_selected: impl Fn(PublicKey, &EntryId) -> bool,
+) -> MissingEntries {
     let mut missing = MissingEntries::new();
     for (writer, id) in storage.graph().iter_missing_entries() {
-        if !sources.is_expected(id) {
+        if is_selected(writer, &id) && !sources.is_expected(id) {
             let ids = missing.entry(writer).or_default();
             if ids.len() < MAX_LOGS_PER_WRITER {
                 ids.insert(id);

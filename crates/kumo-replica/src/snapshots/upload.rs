@@ -13,7 +13,7 @@ use kumo_sync::{
     replication::{Access, EntryExchange, Message, Peer, Peers, Subscriptions},
     snapshot::{
         BaseReport, Bases, Forecast, GrowthMeter, Inventory, PendingRowStream, ReplayLimits,
-        RowPiece, RowRequest, SharedSnapshot, SnapshotMessage, StoredEntries, Uploads,
+        RowPiece, RowRequest, SharedSnapshot, SnapshotMessage, Uploads,
         rows::{EncodingJob, IdleLink, RowSender},
         send_message,
     },
@@ -184,11 +184,8 @@ impl Uploader {
                 streaming_margin_bytes: u64::MAX,
             },
         };
-        let count_stored_entries = |link| StoredEntries {
-            count: exchange.count_awaited_entries(link, |_| u64::MAX),
-            confirmed_count: exchange
-                .count_awaited_entries(link, |log| context.storage.chain().get_log_length(log)),
-        };
+        let count_stored_entries =
+            |link| exchange.count_awaited_entries(link, context.storage.chain());
         self.uploads.advance(
             context.env.now(),
             &mut context.peers,
@@ -440,7 +437,7 @@ fn estimate_missing_share(
     first_position: u64,
 ) -> f64 {
     let chain = storage.chain();
-    let uploaded_count = exchange.count_awaited_entries(link, |log| chain.get_log_length(log));
+    let uploaded_count = exchange.count_awaited_entries(link, chain).confirmed_count;
     let entry_count = chain.confirmed_length().saturating_sub(first_position);
     entry_count.saturating_sub(uploaded_count) as f64 / entry_count.max(1) as f64
 }

@@ -410,7 +410,10 @@ fn peer_awaits_only_its_own_entries_once_they_are_confirmed() {
     network.nodes[1].logs.0.insert(LOG, 1000);
     network.run_until_idle();
     let exchange = &network.nodes[0].exchange;
-    let count_awaited = |link, length| exchange.count_awaited_entries(LinkId(link), |_| length);
+    let count_awaited = |link, length: u64| {
+        let chain_hash = kumo_log::Hash::compute("chain", &[&length.to_le_bytes()]);
+        (exchange.count_awaited_entries_at(LinkId(link), chain_hash, |_| length)).confirmed_count
+    };
     assert_eq!(
         [0, 300, 5000].map(|length| count_awaited(1, length)),
         [0, 300, 1000]

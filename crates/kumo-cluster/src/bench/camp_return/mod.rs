@@ -238,7 +238,10 @@ impl Benchmark {
         let hosts = (args.emulate_uplinks && args.host.is_none())
             .then(|| Hosts::new(&args.hosts, &plan, timeout));
         let hosts = hosts.transpose()?;
-        let profile = args.links.build_profile();
+        let profile = LinkProfile {
+            has_fast_network: args.emulate_uplinks,
+            ..args.links.build_profile()
+        };
         let config = ClusterConfig {
             directory: args.directory.clone(),
             links: profile,

@@ -435,9 +435,7 @@ impl Recipient {
             position.counts[0] =
                 position.counts[0].min(view_count.max(self.last_step_count).max(start_count));
         }
-        let count_stored_entries = |get_length: &dyn Fn(&_) -> u64| {
-            sources.exchange.count_awaited_entries(link, get_length)
-        };
+        let stored_entries = sources.exchange.count_awaited_entries(link, chain);
         let plan =
             (sources.recorder.index()).plan_step(position.counts, end_count, sources.view_bytes);
         let planner = StepPlanner {
@@ -473,7 +471,8 @@ impl Recipient {
                 lag_bytes: estimate_bytes(end_count),
                 lag_entry_count: chain.confirmed_length() - position.confirmed_length,
                 plan: plan.map(|plan| (plan, estimate_bytes(plan.id.end_count))),
-                stored_entry_count: count_stored_entries(&|_| u64::MAX)
+                stored_entry_count: stored_entries
+                    .count
                     .saturating_sub(self.skipped_entry_count),
                 is_streaming: self.is_streaming,
                 is_overloaded: self.view_count.is_some(),
@@ -515,7 +514,7 @@ impl Recipient {
             (None, None) => unreachable!("a step is planned"),
         };
         let skipped_entry_count = estimate_skipped_entries(
-            self.skipped_entry_count..count_stored_entries(&|log| chain.get_log_length(log)),
+            self.skipped_entry_count..stored_entries.confirmed_count,
             position.confirmed_length..chain.confirmed_length(),
             plan.map_or(chain.confirmed_length(), |plan| plan.end_length),
         );

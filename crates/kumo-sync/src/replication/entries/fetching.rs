@@ -70,7 +70,7 @@ impl EntryExchange {
             .sessions
             .get(&link)
             .into_iter()
-            .flat_map(|session| &session.logs);
+            .flat_map(|session| session.logs.iter());
         logs.map(|(log, state)| Head {
             log: *log,
             length: state.offer.end,
@@ -95,7 +95,7 @@ impl EntryExchange {
             };
             let progress_at = session.wants.progress_at().max(peer.bulk_progress_at);
             let is_active = is_waiting(*link) || now < progress_at + UPLOAD_PROGRESS_TIMEOUT;
-            for (log, state) in &session.logs {
+            for (log, state) in session.logs.iter() {
                 let available = local.get_available(log);
                 let end = match is_active && local.get_first_missing(log).is_some() {
                     true => state.offer.end,

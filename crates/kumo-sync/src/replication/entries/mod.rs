@@ -19,7 +19,8 @@ mod upload_reports;
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 use bytes::Bytes;
-use kumo_log::{LogId, Run};
+use kumo_chain::ChainState;
+use kumo_log::{Hash, LogId, Run};
 
 use self::{
     batch_size::UplinkBatchSize, early_upload::UploadedLengths, fetching::Request,
@@ -31,7 +32,10 @@ pub use self::{
     upload_reports::UploadReport,
 };
 use super::{LogRange, Peers};
-use crate::topology::{LinkId, LinkKind};
+use crate::{
+    snapshot::StoredEntries,
+    topology::{LinkId, LinkKind},
+};
 
 /// How long a confirmer waits for another's push before it announces or asks.
 const MESH_DELAY: Duration = Duration::from_millis(300);
@@ -213,23 +217,23 @@ impl EntryExchange {
         }
     }
 
-    /// The entries that are confirmed here, and that the peer of `link` stores without knowing that. A
-    /// log's first push counts as one entry.
-    pub fn count_awaited_entries(
+    /// The entries that the peer of `link` stores and has not been sent as confirmed, and those of them that `chain`
+    /// confirms. A log's first push counts as one entry.
+    pub fn count_awaited_entries(&self, link: LinkId, chain: &ChainState) -> StoredEntries {
+        self.count_awaited_entries_at(link, chain.last_hash(), |log| chain.get_log_length(log))
+    }
+
+    /// The same for the chain that ends with `chain_hash`.
+    pub(super) fn count_awaited_entries_at(
         &self,
         link: LinkId,
+        chain_hash: Hash,
         get_confirmed_length: impl Fn(&LogId) -> u64,
-    ) -> u64 {
-        let logs = self
-            .sessions
-            .get(&link)
-            .into_iter()
-            .flat_map(|session| &session.logs);
-        logs.filter_map(|(log, state)| {
-            let end = get_confirmed_length(log).min(state.known_length);
-            end.checked_sub(state.first_awaited_index?)
-        })
-        .fold(0, u64::saturating_add)
+    ) -> StoredEntries {
+        let count = |session: &Session| {
+            (session.logs).count_awaited_entries(chain_hash, get_confirmed_length)
+        };
+        self.sessions.get(&link).map(count).unwrap_or_default()
     }
 
     /// Calls [`Self::forget_confirmed`] for a peer that gets no checkpoints from this node, where that only frees memory.

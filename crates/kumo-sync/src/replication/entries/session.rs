@@ -2,16 +2,18 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    ops::Range,
+    ops::{Deref, DerefMut, Range},
+    sync::Mutex,
     time::Duration,
 };
 
-use kumo_log::LogId;
+use kumo_log::{Hash, LogId};
 
 use super::{coded_upload::CodedUpload, fresh_writes::FreshWrites};
 use crate::{
     fetch::RequestTracker,
     replication::{LogRange, Peer},
+    snapshot::StoredEntries,
 };
 
 /// The most logs that are tracked for one peer. Its offers of further logs are ignored.
@@ -51,9 +53,60 @@ impl PeerLog {
     }
 }
 
+/// What one peer has of each log.
+#[derive(Default)]
+pub(super) struct PeerLogs {
+    logs: BTreeMap<LogId, PeerLog>,
+    /// The last result of [`Self::count_awaited_entries`] and the last hash of its chain, until `logs` changes. A confirmer
+    /// needs it for every link in every pass, and a peer may have thousands of logs.
+    awaited_entries: Mutex<Option<(Hash, StoredEntries)>>,
+}
+
+impl PeerLogs {
+    pub fn count_awaited_entries(
+        &self,
+        chain_hash: Hash,
+        get_confirmed_length: impl Fn(&LogId) -> u64,
+    ) -> StoredEntries {
+        let mut cached = self
+            .awaited_entries
+            .lock()
+            .expect("counting does not panic");
+        if let Some((_, entries)) = cached.filter(|(hash, _)| *hash == chain_hash) {
+            return entries;
+        }
+        let mut entries = StoredEntries::default();
+        for (log, state) in &self.logs {
+            if let Some(start) = state.first_awaited_index {
+                let confirmed_end = get_confirmed_length(log).min(state.known_length);
+                entries.count =
+                    (entries.count).saturating_add(state.known_length.saturating_sub(start));
+                entries.confirmed_count =
+                    (entries.confirmed_count).saturating_add(confirmed_end.saturating_sub(start));
+            }
+        }
+        cached.insert((chain_hash, entries)).1
+    }
+}
+
+impl Deref for PeerLogs {
+    type Target = BTreeMap<LogId, PeerLog>;
+
+    fn deref(&self) -> &Self::Target {
+        &self.logs
+    }
+}
+
+impl DerefMut for PeerLogs {
+    fn deref_mut(&mut self) -> &mut Self::Target {
+        self.awaited_entries = Mutex::default();
+        &mut self.logs
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Session {
-    pub logs: BTreeMap<LogId, PeerLog>,
+    pub logs: PeerLogs,
     /// The chain changes since confirmed logs were last removed from `logs`.
     pub chain_change_count: usize,
     pub is_sharing: bool,
