@@ -17,7 +17,7 @@ import subprocess
 import time
 import traceback
 import zlib
-from urllib.parse import quote
+from urllib.parse import quote, urlencode
 
 from fault_tests.harness.cluster import Cluster, ClusterNode, list_items_or_error
 from fault_tests.harness.signing import generate_public_key
@@ -1042,18 +1042,28 @@ class FaultInjector:
         start, checkpoint_count = get_time(), (await self.get_status(destination)).get("checkpoint_count") or 0
         checkpoint_count = random.choice((checkpoint_count, checkpoint_count, None))
 
-        def copy_bundle():
-            status, content, _ = source.send_raw_request(
-                "GET", "/v1/bundle" + f"?from_checkpoint={checkpoint_count}" * (checkpoint_count is not None)
-            )
+        def copy_bundle(**query):
+            query |= {} if checkpoint_count is None else {"from_checkpoint": checkpoint_count}
+            status, content, _ = source.send_raw_request("GET", f"/v1/bundle?{urlencode(query)}")
             return (
                 ["import", *destination.send_request("POST", "/v1/bundle", content)]
                 if status == 200
                 else ["export", status, json.loads(content)]
             )
 
+        def is_destination_listed():
+            members = source.get_body("/v1/members").get("items", [])
+            return any(member["public_key"] == destination.public_key for member in members)
+
+        def carry_bundle():
+            was_listed, result = is_destination_listed(), copy_bundle()
+            # The manual prescribes a recipient only for a node that the exporter does not know as a member.
+            if "--recipient" in str(result) and not (was_listed and is_destination_listed()):
+                return copy_bundle(recipients=destination.public_key)
+            return result
+
         try:
-            result = await asyncio.to_thread(copy_bundle)
+            result = await asyncio.to_thread(carry_bundle)
         except Exception as error:
             result = ["transport", 0, repr(error)]
         self.save_fault("bundle", start, [source, destination], result=result)

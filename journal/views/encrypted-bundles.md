@@ -31,3 +31,19 @@ A database before rules 7 may have sites on release 0.4.0 that use only bundles,
 
 One age stream for the whole bundle was the obvious form. Its header would have 12,000 stanzas, which age parses again after each line. A truncated stream also loses its last 64 KiB, and checking
 a series for damage would need each file's key. With one age file per record, the framing, the valid prefix and the check stay as they were.
+
+## What it costs
+
+One hub of an unoptimized build exported 80 MB of random hex values three times each way, alternately, on three cores beside other builds.
+
+| Members | Bundle | Encrypted, s | Unencrypted, s | Added bytes |
+| --- | --- | --- | --- | --- |
+| 2 | 42 MB | 0.76 to 0.93 | 0.24 to 0.29 | 18 kB |
+| 12,002 | 43 MB | 2.41 to 2.64 | 0.21 to 0.23 | 1.5 MB |
+
+So a recipient costs about 0.13 ms and 125 bytes. An importer decrypts one group: `kumo bundle key` took 0.07 s with 12,002 members, and the whole import 1.4 s (one run each).
+
+## The promise check
+
+Its courier carried bundles to offline devices whose keys had just been replaced or removed, and "an intact bundle is accepted" failed. That is the limit above, and no rule of the importer can lift it:
+to an offline exporter, a later member looks like any stranger. The courier now names its destination as a recipient, but only after a refusal, and only if the exporter does not list that key.

@@ -240,7 +240,7 @@ pub fn render_invitation_sheet(
         h2 data-message="enrolment:sheet.title" { "Invitations" }
         p data-message="enrolment:sheet.advice" { "Scan each code with the camera of its tablet. Anyone who has a code can join once, so destroy this sheet afterwards." }
         @for PrintedInvitation { device, token, link, expires_at } in invitations {
-            article.slip {
+            div.slip {
                 figure { (render_qr_code(link)?) }
                 h3 { bdi { (device.name) } }
                 @for site in &device.sites { p { (describe_site(rows, site)?) } }

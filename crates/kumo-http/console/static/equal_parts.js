@@ -1,7 +1,7 @@
 // Asks whether two parts of a delivery with the same quantities are the same goods.
 
 import { getAllItems, readOperation } from "./api.js";
-import { createActions, createElement, createTable } from "./dom.js";
+import { createActions, createTable } from "./dom.js";
 import { NOTE_FIELD } from "./fields.js";
 import { formatMessage } from "./i18n.js";
 import { describeLines, isolateName } from "./text.js";
@@ -33,5 +33,5 @@ export async function renderEqualParts(site) {
   const rows = await Promise.all((await getAllItems("/v1/equal-parts", { site })).map(createQuestionRow));
   if (rows.length === 0) return [];
   const headings = [formatMessage("orders:equalParts.heading"), formatMessage("orders:equalParts.goods"), ""];
-  return [createElement("section", { className: "equal-parts" }, createTable(headings, rows, ""))];
+  return [createTable(headings, rows, "")];
 }

@@ -5,6 +5,7 @@
 import { getJson } from "./api.js";
 import { describeDispatchAge } from "./deliveries.js";
 import { addDetail, createActions, createButton, createElement, createName, createTable } from "./dom.js";
+import { renderEqualParts } from "./equal_parts.js";
 import { openListDialog } from "./history.js";
 import { formatMessage } from "./i18n.js";
 import { isKnownName, listOwnSites } from "./names.js";
@@ -90,5 +91,8 @@ export async function renderHome({ site }, status) {
         : createElement("a", { href: "#orders" }),
     ),
   ];
-  return { elements: [createElement("div", { className: "jobs" }, ...tiles)], next: null };
+  return {
+    elements: [createElement("div", { className: "jobs" }, ...tiles), ...(await renderEqualParts(site))],
+    next: null,
+  };
 }

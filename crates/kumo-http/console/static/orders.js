@@ -70,11 +70,12 @@ function createLinesCell({ lines }) {
       formatMessage("orders:lineRemainder", { item: isolateName(item), remaining }),
       formatMessage("orders:lineFigures", { ordered, approved, dispatched }),
     );
+  const sortedLines = [...lines].sort((first, second) => Math.sign(second.remaining) - Math.sign(first.remaining));
   const quantity = lines.length - MAX_LISTED_LINE_COUNT;
   return createElement(
     "div",
     {},
-    ...lines.slice(0, MAX_LISTED_LINE_COUNT).map(describeLine),
+    ...sortedLines.slice(0, MAX_LISTED_LINE_COUNT).map(describeLine),
     quantity > 0 ? formatMessage("orders:furtherLines", { quantity }) : "",
   );
 }
@@ -104,10 +105,12 @@ function createOrderActions(order, ownSites) {
     : [];
   const closure = { type: "order.close", site, order: order.order };
   const title = formatMessage("orders:closureTitle", { order: isolateName(order.order), site: isolateName(site) });
-  return createActions(
-    ...supplierButtons,
-    createLinesButton(order),
-    from === null ? "" : createOperationButton(formatMessage("orders:close"), closure, { title, fields: [NOTE_FIELD] }),
+  const closeButton = createOperationButton(formatMessage("orders:close"), closure, { title, fields: [NOTE_FIELD] });
+  return createElement(
+    "div",
+    {},
+    isSupplier ? createActions(...supplierButtons) : "",
+    createActions(createLinesButton(order), from === null ? "" : closeButton),
   );
 }
 

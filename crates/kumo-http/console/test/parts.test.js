@@ -148,16 +148,16 @@ for (const isClosureFirst of [true, false]) {
   });
 }
 
-for (const [answer, expected] of /** @type {const} */ ([
-  ["Same goods", { ...WHOLE_DELIVERY, quantity: 50, transit: 50 }],
-  ["Different goods", WHOLE_DELIVERY],
+for (const [tab, answer, expected] of /** @type {const} */ ([
+  ["Home", "Same goods", { ...WHOLE_DELIVERY, quantity: 50, transit: 50 }],
+  ["Waybills", "Different goods", WHOLE_DELIVERY],
 ])) {
-  test(`the Waybills page asks about two equal halves, and takes the answer "${answer}"`, { skip }, async () => {
+  test(`the ${tab} page asks about two equal halves, and takes the answer "${answer}"`, { skip }, async () => {
     const { tablets, code } = await sendWaybill(true);
     for (const tablet of tablets) await workOffline(tablet, () => scanWaybill(code, 50));
     await mergeTablets(tablets);
     await switchConsole(device);
-    await openTab("Waybills");
+    await openTab(tab);
     const question = findRow("WB-77", "Were these the same goods?", /50 × .?rice/);
     await question.waitFor();
     await saveScreenshot("equal-parts");
