@@ -26,6 +26,9 @@ use crate::{MAX_LIST_LENGTH, MAX_QUANTITY, MAX_TIME, tag};
 /// A thread takes this many items at once. They are neighbors, so they share blocks of the index.
 const ITEMS_PER_JOB: usize = 64;
 
+/// Shorter operations are saved, delivered and indexed while the plan continues.
+const MAX_OPERATION_LINES: usize = MAX_LIST_LENGTH / 4;
+
 /// A stock row to replay.
 pub(super) struct DueRow {
     pub key: Vec<u8>,
@@ -318,7 +321,7 @@ impl ReconcileEncoder {
     fn add_job(&mut self, history: &ConfirmedHistory<'_>, plans: &[RowPlan]) {
         self.job_count += 1;
         for lines in plans.iter().filter_map(|plan| plan.lines.as_ref()) {
-            if self.line_count + lines.line_count > MAX_LIST_LENGTH {
+            if self.line_count + lines.line_count > MAX_OPERATION_LINES {
                 self.finish_operation(history);
             }
             self.line_count += lines.line_count;

@@ -57,10 +57,12 @@ impl BackgroundClient {
         Ok(None)
     }
 
-    /// Saves the operations of `receiver` in writes of about [`WRITE_BYTES`]. Returns their number once they are confirmed.
+    /// Saves the operations of `receiver` in writes of about [`WRITE_BYTES`]. Passes the last id of each to
+    /// `saved_ids`, and returns the number of operations.
     async fn save_planned_operations(
         &self,
         mut receiver: mpsc::UnboundedReceiver<Vec<Vec<u8>>>,
+        saved_ids: mpsc::UnboundedSender<EntryId>,
         rules_version: u32,
     ) -> Result<usize, NodeError> {
         let (mut last_ids, mut operation_count) = (VecDeque::new(), 0);
@@ -72,13 +74,34 @@ impl BackgroundClient {
                 if let Some(id) = last_ids.pop_front_if(|_| is_full) {
                     self.wait_for_confirmation(id, rules_version).await;
                 }
-                last_ids.extend(self.save_accepted_operations(operations).await?);
+                if let Some(id) = self.save_accepted_operations(operations).await? {
+                    last_ids.push_back(id);
+                    // The receiver ends earlier only with the node.
+                    let _ = saved_ids.send(id);
+                }
             }
         }
-        if let Some(id) = last_ids.pop_back() {
-            self.wait_for_confirmation(id, rules_version).await;
-        }
         Ok(operation_count)
+    }
+
+    /// Indexes the writes that end at `saved_ids` as they are confirmed, since the next plan needs them. Returns once all are.
+    async fn index_saved_operations(
+        &self,
+        mut saved_ids: mpsc::UnboundedReceiver<EntryId>,
+        indexer: &mut Indexer,
+        rules_version: u32,
+    ) {
+        let mut indexed: Option<ViewReader> = None;
+        while let Some(id) = saved_ids.recv().await {
+            if (indexed.as_ref()).is_some_and(|reader| is_confirmed(reader, id)) {
+                continue;
+            }
+            self.wait_for_confirmation(id, rules_version).await;
+            indexed = (self.open_history_under(rules_version)).map(|history| history.reader);
+            if let Some(reader) = &indexed {
+                indexer.run_step(self, reader);
+            }
+        }
     }
 
     /// Also returns once this node must no longer reconcile under `rules_version`.
@@ -260,7 +283,7 @@ impl<'a> Driver<'a> {
         ));
     }
 
-    /// Plans from `stored`, the history of the last observation, which was at `now`. Another thread saves the operations
+    /// Plans from `stored`, the history of the last observation, which was at `now`. Two other threads save and index the operations
     /// meanwhile. Returns their number once they are confirmed, so that the next observation sees their effects.
     async fn reconcile_rows(
         &mut self,
@@ -281,15 +304,16 @@ impl<'a> Driver<'a> {
         let (sender, receiver) = mpsc::unbounded_channel();
         stored.operation_sender = Some(sender);
         let (duration, operation_count) = std::thread::scope(|scope| {
-            let save = || {
-                client.run_until_stopped(client.save_planned_operations(receiver, rules_version))
-            };
-            let builder = std::thread::Builder::new().name("kumo-plan".to_owned());
-            let saver = builder.spawn_scoped(scope, save)?;
+            let (id_sender, saved_ids) = mpsc::unbounded_channel();
+            let save = client.save_planned_operations(receiver, id_sender, rules_version);
+            let index = client.index_saved_operations(saved_ids, &mut self.indexer, rules_version);
+            let create_builder = || std::thread::Builder::new().name("kumo-plan".to_owned());
+            create_builder().spawn_scoped(scope, || client.run_until_stopped(index))?;
+            let saver = create_builder().spawn_scoped(scope, || client.run_until_stopped(save))?;
             let clocks = read_hub_clocks(client);
             let result = (self.reconciler).plan_operations(&stored.borrow(), &clocks, now);
             let result = result.map(|mut operations| stored.save_early(&mut operations));
-            let duration = self.read_time() - now;
+            let duration = client.shared.clock.read_monotonic() - now;
             drop(stored);
             let saved = saver.join().expect("the saving thread does not panic");
             result?;
