@@ -38,6 +38,11 @@ const MAX_MAJOR_BUILD_DEFERRAL: Duration = Duration::from_secs(45);
 /// The limit of the delay that [`SnapshotConfig::step_copy_delay_per_row`] gives.
 const MAX_STEP_COPY_DELAY: Duration = Duration::from_secs(10);
 
+/// The delay of that copy while the device is merging. Both would share one slow processor.
+const MERGING_STEP_COPY_DELAY: Duration = Duration::from_secs(60);
+/// A device is merging while its confirmed view lacks this many of the entries that it stores.
+pub(super) const MIN_MERGING_ENTRY_COUNT: u64 = 1024;
+
 /// A build in progress. Each job stores one chunk, so that peers get it at once, and other jobs their turn.
 pub(crate) struct Build {
     point: ConfirmedPoint,
@@ -70,6 +75,8 @@ pub(crate) struct Demand {
     pub has_fast_forward_target: bool,
     /// A step is being downloaded or installed.
     pub has_pending_step: bool,
+    /// See [`MIN_MERGING_ENTRY_COUNT`].
+    pub is_merging: bool,
     /// The node has no route to a confirmer, so no further step comes.
     pub is_offline: bool,
     /// A download waits for the base of its row stream.
@@ -191,6 +198,10 @@ impl Builder {
                 .min(MAX_STEP_COPY_DELAY)
                 .min(self.config.device_delay)
                 .mul_f64(candidate.delay_factor);
+            let delay = match demand.is_merging {
+                true => delay.max(MERGING_STEP_COPY_DELAY.min(self.config.device_delay)),
+                false => delay,
+            };
             return demand.has_unstored_request
                 || (!demand.has_pending_step
                     && (demand.is_offline || env.is_due(catalog.stepped_at() + delay)));

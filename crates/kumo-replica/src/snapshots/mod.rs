@@ -847,7 +847,10 @@ impl SnapshotManager {
     }
 
     fn compute_demand(&self, storage: &ChainStorage, peers: &Peers) -> Demand {
+        let view = self.view.get_status();
+        let stored_length = storage.chain().confirmed_length() + storage.graph().counts().held;
         Demand {
+            is_merging: stored_length >= view.applied_length + building::MIN_MERGING_ENTRY_COUNT,
             has_fast_forward_target: self
                 .downloader
                 .get_fast_forward_target(storage, &self.catalog)
@@ -861,7 +864,7 @@ impl SnapshotManager {
                 .has_unstored_request(self.catalog.stored_chunks()),
             backlog_count: peers.get_fleet_backlog(),
             is_awaited: self.uploader.uploads().is_snapshot_awaited(),
-            is_view_incomplete: self.view.get_status().needs_snapshot,
+            is_view_incomplete: view.needs_snapshot,
         }
     }
 
