@@ -79,7 +79,7 @@ Own writes are gathered too: one upload and its decision take an estimated 1 kB,
 **The one compressed day with the final pricing failed** (`--confirmers 3 --links field --data field --uplink-budget-mb-per-day 5 --speedup 216 --seconds 330`).
 The site got no update in 20 hours, and spent 0.7 MB a day. A recall took 8.5 s, a decided write 1.0 s, and `wait=confirmed` 143 s, after which all digests were equal.
 The processors were starved and the writers' uplinks saturated, but the status suggests a bug: the site had 28 checkpoints and was "downloading", while its hub priced steps from count 30.
-[Grants that never finished](#grants-that-never-finished) has the causes. That run has not been repeated since their fix.
+[Grants that never finished](#grants-that-never-finished) has the causes. [A later run](#a-compressed-half-day) got its updates.
 
 The hubs' steps from one base had 427 kB for 66,000 entries,
 871 kB for 329,000 and 1,029 kB for 599,000. At 28 writes a second, the budget covers a step after about 5 hours. That age is computed, not measured.
@@ -96,6 +96,19 @@ The goal of 2 hours is missed, and no schedule can meet it. The codec alone need
 | Others | 84 |
 
 A camp needs few of those rows, but every replica is whole. Reaching 2 hours needs replication by site, or about 10 MB a day.
+
+## A compressed half day
+
+`kumo bench follow --confirmers 3 --links field --data field --uplink-budget-mb-per-day 5 --speedup 432 --warmup-seconds 5 --seconds 100`, one verified run at a load of about 100:
+
+| Measure | Result | Goal |
+| --- | --- | --- |
+| Down; up; the idle link that the run omits, MB a day | 4.29; 0.05; 0.6 | 5 in all |
+| The view's age, mean; greatest, hours | **3.3; 6.9** | 2 |
+| A recall; `wait=decided`; `wait=confirmed`, s | 0.8; 0.9; 3.7 | 120; 5; 5 |
+
+The speedup overstates the age: each second that a step takes to encode and download counts as seven minutes. The idle link and the uploads are 13% of the budget, so removing them
+all would leave 5 MB where two hours need 8.9.
 
 ## Grants that never finished
 
