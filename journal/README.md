@@ -17,6 +17,7 @@ directory and give it a line here. `scripts/check_links.py` checks that.
 - [Where the time goes in the truck merge](merge/where-the-time-goes.md): phases, tails and waits on one machine
 - [Steps of rows](merge/steps.md): stored differences instead of intermediate snapshots, their size by table, and what went wrong
 - [One hub with slow processors](merge/slow-hub.md)
+- [Where the time goes when 1,500 camps return](merge/where-the-time-goes-ten-times.md)
 - [The return of every camp, with faults and on other links](merge/faults-and-links-at-full-size.md)
 - [A camp gets entries or rows](merge/entries-or-rows.md): no pacing by downlinks, one encoding for all camps, and the last snapshot of a merge
 - [Credit, direct copies, and what counts as an outage](merge/overload.md): what ended the collapse
