@@ -94,8 +94,6 @@ impl Graph {
             states.push((tail.id, tail.slot, state));
         }
 
-        // Only the state of waits, anchors and waivers depends on the skipped checkpoints.
-        let needs_examination = !self.log_anchors.is_empty() || !self.waivers.is_empty();
         self.state.chain = chain.clone();
         let mut is_withdrawn = false;
         for branch in &losing_branches {
@@ -105,6 +103,8 @@ impl Graph {
             self.confirm_prefix(slot, state.length, state.hash);
             is_withdrawn |= state.is_closed && self.close_log(log);
         }
+        // Only the state of waits, of waivers and of anchors' roles depends on the skipped checkpoints.
+        let needs_examination = self.has_miscounted_anchor() || !self.waivers.is_empty();
         let first_intact_generation = self.state.first_intact_generation;
         match is_withdrawn || needs_examination {
             true => self.withdraw_held_entries(),

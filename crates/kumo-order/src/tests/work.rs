@@ -47,3 +47,19 @@ fn a_large_batch_with_a_signature_for_each_entry_is_relayed_with_few() {
     assert_eq!(read_directory(&bytes.unwrap()).unwrap().len(), 1);
     assert_eq!(pending, BTreeMap::new());
 }
+
+#[test]
+fn a_fast_forward_does_not_examine_an_anchored_tail_again() {
+    let mut fleet = Fleet::new(2, 2);
+    fleet.write(0, &[0; 10]);
+    fleet.confirm_all(0);
+    fleet.write(1, &[0; 3000]);
+    fleet.anchor(1, 0).unwrap();
+    let node = &mut fleet.nodes[1];
+    node.spill(|_| {});
+    node.restart();
+    let expected = node.graph.counts();
+    let (branches, work) = measure_work(|| node.graph.reset(&fleet.chain).unwrap());
+    assert_eq!((branches, work[WorkKind::DecodedEntry]), (vec![], 0));
+    assert_eq!(node.graph.counts(), expected);
+}
