@@ -132,8 +132,11 @@ pub fn generate_seeds() -> BTreeMap<&'static str, Vec<Vec<u8>>> {
     let admission_messages = [
         AdmissionMessage::UploadPaused(true),
         AdmissionMessage::Backlog(u64::MAX),
-        AdmissionMessage::ViewLag(u64::MAX),
-        AdmissionMessage::ViewBehind,
+        AdmissionMessage::ViewLag(kumo_sync::replication::admission::LagReport {
+            confirmed_length: u64::MAX,
+            lag_count: u64::MAX,
+        }),
+        AdmissionMessage::ViewBehind(vec![kumo_log::PublicKey([0; 32])]),
     ];
     messages.extend(admission_messages.map(|message| message.to_message().encode().to_vec()));
     let heads = vec![kumo_log::Head {

@@ -136,6 +136,8 @@ pub enum Output {
     HubBehind {
         /// The link to the hub.
         link: LinkId,
+        /// The further hubs that it reports as behind.
+        other_hubs: Vec<PublicKey>,
     },
     /// Closes a link.
     Close {

@@ -47,6 +47,8 @@ pub struct Resources {
     pub site_links: Vec<SiteLink>,
     /// A node, and how many times longer its view takes.
     pub slow_view: Option<(crate::NodeId, u32)>,
+    /// The same for its core thread.
+    pub slow_core: Option<(crate::NodeId, u32)>,
 }
 
 impl Resources {

@@ -181,8 +181,8 @@ impl Transport {
     }
 
     /// See [`Topology::set_hub_behind`](kumo_sync::topology::Topology::set_hub_behind).
-    pub fn set_hub_behind(&self, link: LinkId) {
-        self.submit(Input::SetHubBehind(link));
+    pub fn set_hub_behind(&self, link: LinkId, other_hubs: Vec<kumo_log::PublicKey>) {
+        self.submit(Input::SetHubBehind(link, other_hubs));
     }
 
     /// See [`Topology::set_link_stalled`](kumo_sync::topology::Topology::set_link_stalled).

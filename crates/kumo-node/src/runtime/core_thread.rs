@@ -257,7 +257,9 @@ impl Core {
                 Output::LinkStallChanged { link, is_stalled } => {
                     self.transport.set_link_stalled(link, is_stalled)
                 }
-                Output::HubBehind { link } => self.transport.set_hub_behind(link),
+                Output::HubBehind { link, other_hubs } => {
+                    self.transport.set_hub_behind(link, other_hubs)
+                }
                 Output::Sync(job) => drop(self.sync_sender.send(job)),
                 Output::Job(job) => drop(self.job_sender.send(job)),
                 Output::Compute(job) => {

@@ -97,7 +97,7 @@ impl Anchoring {
         self.quorum_expected_until =
             (role.is_confirmer && self.was_loaded).then(|| self.compute_outage_time(is_loaded));
         // A confirmer that is behind would anchor work that may be confirmed already.
-        let is_behind = !readiness.has_view();
+        let is_behind = !readiness.has_view() || context.peers.is_chain_behind();
         if counts.unanchored == 0 || self.quorum_seen_at == now || is_behind {
             self.waiting_since = None;
             return;

@@ -7,7 +7,9 @@ use kumo_order::Graph;
 use kumo_sync::{
     replication::{
         EntryExchange, LogRange, Peers,
-        admission::{AdmissionQueue, Deferred, FleetBacklog, Load, ViewLags},
+        admission::{
+            AdmissionQueue, Deferred, FleetBacklog, LagReport, Load, ViewLags, ViewProgress,
+        },
         stored_logs::StoredLogs,
     },
     topology::LinkId,
@@ -107,13 +109,15 @@ impl AdmissionGate {
         self.fleet_backlog.handle_report(link, entry_count);
     }
 
-    pub fn handle_lag_report(&mut self, link: LinkId, entry_count: u64) {
-        self.view_lags.handle_report(link, entry_count);
+    pub fn handle_lag_report(&mut self, link: LinkId, report: LagReport) {
+        self.view_lags.handle_report(link, report);
     }
 
-    fn count_unapplied_entries(&self, graph: &Graph) -> u64 {
-        let length = graph.chain().confirmed_length();
-        length.saturating_sub(self.applied_length.unwrap_or(length))
+    fn get_progress(&self, graph: &Graph) -> ViewProgress {
+        ViewProgress {
+            confirmed_length: graph.chain().confirmed_length(),
+            applied_length: self.applied_length,
+        }
     }
 
     /// Runs `action` with the present load, or with `None` if intake needs no credit.
@@ -125,7 +129,7 @@ impl AdmissionGate {
         let load = Load {
             confirmer_count: graph.chain().confirmers().keys.len(),
             backlogs: self.fleet_backlog.get_backlogs(),
-            unapplied_count: (self.view_lags).compute_median(self.count_unapplied_entries(graph)),
+            unapplied_count: (self.view_lags).compute_median(self.get_progress(graph)),
             get_lengths: &|log: &LogId| graph.get_lengths(log),
         };
         action(&mut self.queue, self.needs_credit.then_some(load))
@@ -207,9 +211,11 @@ impl AdmissionGate {
         exchange: &EntryExchange,
         logs: &StoredLogs<'_>,
     ) -> Duration {
-        self.queue.update_pauses(peers);
         if !self.is_confirmer {
             peers.set_fleet_backlog(0);
+            peers.set_handing_over(false);
+            peers.set_chain_behind(false);
+            self.queue.update_pauses(peers);
             return Duration::MAX;
         }
         let counts = (
@@ -222,13 +228,14 @@ impl AdmissionGate {
             self.queue.update_backlogs(|link| {
                 (exchange.iter_offers(link).map(count_missing)).fold(0, u64::saturating_add)
             });
-            exchange.count_offered_entries(now, peers, |link| self.queue.has_link(link), logs)
+            // Without the batches of camps that have moved, this confirmer would get the least share for them.
+            let closed_count = (self.queue).count_closed_entries(|link| peers.get(link).is_none());
+            (exchange.count_offered_entries(now, peers, |link| self.queue.has_link(link), logs))
+                .saturating_add(closed_count)
         });
-        let (own_count, window) = (
-            self.count_unapplied_entries(logs.graph),
-            self.queue.window(),
-        );
-        let deadline = deadline.min(self.view_lags.advance(now, peers, own_count, window));
+        let (progress, window) = (self.get_progress(logs.graph), self.queue.window());
+        let deadline = deadline.min(self.view_lags.advance(now, peers, progress, window));
+        self.queue.update_pauses(peers);
         // Checkpoints and anchors follow admission in the order of steps.
         match self.blocked_at_count.take() {
             Some(count) if count != count_released_entries(logs.graph) => now,

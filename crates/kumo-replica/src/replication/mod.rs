@@ -113,12 +113,12 @@ impl Replicator {
             AdmissionMessage::Backlog(entry_count) => {
                 (self.entry_receiver.gate).handle_backlog_report(link, entry_count)
             }
-            AdmissionMessage::ViewLag(entry_count) => {
-                (self.entry_receiver.gate).handle_lag_report(link, entry_count)
+            AdmissionMessage::ViewLag(report) => {
+                (self.entry_receiver.gate).handle_lag_report(link, report)
             }
-            AdmissionMessage::ViewBehind => {
-                context.env.push_output(crate::Output::HubBehind { link })
-            }
+            AdmissionMessage::ViewBehind(other_hubs) => context
+                .env
+                .push_output(crate::Output::HubBehind { link, other_hubs }),
         }
     }
 

@@ -582,12 +582,13 @@ impl SnapshotManager {
                 .chain_filter
                 .is_matched(&context.storage, &self.catalog, target)
         });
+        let step_links = self.step_supply.list_planned_links(&context.peers);
         self.uploader.advance(
             context,
             (subscriptions, exchange),
             &mut self.catalog,
             offers,
-            (forecast, &self.step_supply.list_planned_links()),
+            (forecast, &step_links),
         );
         let paused = context.peers.iter().filter(|(link, peer)| {
             self.uploader.uploads().is_replay_paused(*link)

@@ -66,7 +66,7 @@ pub(crate) enum RouterEvent {
     Message(LinkId, Lane, Bytes),
     Responsiveness(LinkId, Responsiveness),
     Stalled(LinkId, bool),
-    HubBehind(LinkId),
+    HubBehind(LinkId, Vec<kumo_log::PublicKey>),
     Closed(LinkId),
 }
 
@@ -271,7 +271,9 @@ impl Cluster {
             RouterEvent::Stalled(link, is_stalled) => {
                 router.topology.set_link_stalled(link, is_stalled)
             }
-            RouterEvent::HubBehind(link) => router.topology.set_hub_behind(now, link),
+            RouterEvent::HubBehind(link, other_hubs) => {
+                router.topology.set_hub_behind(now, link, &other_hubs)
+            }
             RouterEvent::Members(members) => router.topology.set_members(members),
             RouterEvent::Status(link, status) => router.topology.handle_status(now, link, status),
             RouterEvent::Message(link, ..) if !router.peers.contains_key(&link) => {

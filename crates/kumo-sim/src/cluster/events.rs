@@ -418,9 +418,9 @@ impl Cluster {
                     self.schedule_for(node, Duration::ZERO, ProcessEvent::Router(event));
                 }
             }
-            Output::HubBehind { link } => {
+            Output::HubBehind { link, other_hubs } => {
                 if self.config.camp_count.is_some() {
-                    let event = RouterEvent::HubBehind(link);
+                    let event = RouterEvent::HubBehind(link, other_hubs);
                     self.schedule_for(node, Duration::ZERO, ProcessEvent::Router(event));
                 }
             }

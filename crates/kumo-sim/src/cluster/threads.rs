@@ -78,9 +78,11 @@ impl Cluster {
             tracing::debug!("a core step takes {cost:?}: {work:?}");
         }
         self.record_stored_entries(node);
+        let slow_core = (self.config.resources.as_ref()).and_then(|resources| resources.slow_core);
+        let factor = (slow_core.filter(|(slow, _)| *slow == node)).map_or(1, |(_, factor)| factor);
         let now = self.now;
         let threads = &mut self.get_process(node).threads;
-        threads.core = threads.core.max(now) + cost;
+        threads.core = threads.core.max(now) + cost * factor;
         self.schedule_core_resume(node);
     }
 

@@ -172,7 +172,9 @@ impl Merge<'_> {
                 }
             }
             Some(HubFault::Split(_)) => self.cluster.heal_network(),
-            Some(HubFault::SlowUplink | HubFault::SlowView) | None => return Ok(()),
+            Some(HubFault::SlowUplink | HubFault::SlowView | HubFault::SlowCore(_)) | None => {
+                return Ok(());
+            }
         }
         self.timeline.fault = Some(start..self.timeline.now);
         Ok(())

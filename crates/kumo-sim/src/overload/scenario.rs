@@ -53,6 +53,8 @@ pub enum HubFault {
     SlowUplink,
     /// The view of the last hub takes eight times as long.
     SlowView,
+    /// The core thread of the last hub takes this many times as long.
+    SlowCore(u32),
 }
 
 /// A fleet whose camps all return at once.
@@ -145,6 +147,10 @@ impl OverloadScenario {
             },
             max_batch_bytes: UPLOAD_BATCH_BYTES / self.get_byte_scale(),
             site_links: hub_links.chain(self.camp_links.iter().copied()).collect(),
+            slow_core: match self.fault {
+                Some(HubFault::SlowCore(factor)) => Some((self.hub_count - 1, factor)),
+                _ => None,
+            },
             slow_view: (self.fault == Some(HubFault::SlowView))
                 .then_some((self.hub_count - 1, SLOW_VIEW_FACTOR)),
         }

@@ -127,6 +127,19 @@ fn a_hub_with_a_slow_view_does_not_delay_its_camps() -> TestResult {
 }
 
 #[test]
+fn a_hub_whose_chain_falls_behind_neither_anchors_nor_holds_backlogs_back() -> TestResult {
+    let mut scenario = OverloadScenario {
+        backlogs: vec![6000; 6],
+        fault: Some(HubFault::SlowCore(22)),
+        ..build_scenario()
+    };
+    scenario.camp_links[5] = scenario.camp_links[0];
+    let report = scenario.run()?;
+    report.check_invariant(Invariant::NoFalseOutage)?;
+    report.check_invariant(Invariant::Recovery)
+}
+
+#[test]
 fn an_overload_run_is_reproducible() -> TestResult {
     assert_eq!(build_scenario().run()?, *PLAIN_REPORT);
     Ok(())

@@ -223,6 +223,8 @@ pub struct Peers {
     is_view_delayed: bool,
     upload_gathering: Duration,
     fleet_backlog: u64,
+    is_handing_over: bool,
+    is_chain_behind: bool,
     peers: BTreeMap<LinkId, Peer>,
     local: Status,
     route: Option<LinkId>,
@@ -251,6 +253,26 @@ impl Peers {
     /// Sets the result of [`Self::get_fleet_backlog`].
     pub fn set_fleet_backlog(&mut self, entry_count: u64) {
         self.fleet_backlog = entry_count;
+    }
+
+    /// Whether this confirmer expects its camps to move to others, since its view is far behind theirs.
+    pub fn is_handing_over(&self) -> bool {
+        self.is_handing_over
+    }
+
+    /// Sets the result of [`Self::is_handing_over`].
+    pub fn set_handing_over(&mut self, is_handing_over: bool) {
+        self.is_handing_over = is_handing_over;
+    }
+
+    /// Whether a linked confirmer has confirmed far more entries than this one.
+    pub fn is_chain_behind(&self) -> bool {
+        self.is_chain_behind
+    }
+
+    /// Sets the result of [`Self::is_chain_behind`].
+    pub fn set_chain_behind(&mut self, is_behind: bool) {
+        self.is_chain_behind = is_behind;
     }
 
     /// Says whether a budget delays this node's view, and for how long its uplink gathers new entries.

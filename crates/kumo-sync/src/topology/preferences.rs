@@ -143,10 +143,14 @@ impl Topology {
         self.schedule_update();
     }
 
-    /// Records that the view of the hub on `link` is far behind those of most hubs. A relay then moves to another one.
-    pub fn set_hub_behind(&mut self, now: Duration, link: LinkId) {
+    /// Records that the views of the hub on `link` and of `other_hubs` are far behind the rest. A relay then moves to another one.
+    pub fn set_hub_behind(&mut self, now: Duration, link: LinkId, other_hubs: &[PublicKey]) {
         if let Some(hub) = self.find_linked_hub(link) {
-            (self.preferences.behind_hubs).insert(hub, now + BEHIND_HUB_DURATION);
+            let others = (other_hubs.iter()).filter(|key| self.members.confirmers.contains(key));
+            let ends = others
+                .chain([&hub])
+                .map(|key| (*key, now + BEHIND_HUB_DURATION));
+            self.preferences.behind_hubs.extend(ends);
             self.hubs = None;
             self.schedule_update();
         }

@@ -83,13 +83,15 @@ fn a_camp_leaves_a_hub_whose_view_is_behind_and_later_returns() {
             find_relay(&network, 3..6).unwrap(),
             find_hub(&network, 3..6),
         );
+        let [other_hub, expected_hub] =
+            [1, 2].map(|offset| (hub.unwrap() + offset + seed as usize % 2 * offset) % 3);
+        let other_key = network.nodes[other_hub].key;
         network.uplink_up_count = 0;
         network.update_topology(relay, |topology, now| {
-            topology.set_hub_behind(now, topology.find_hub_uplink().unwrap());
+            let link = topology.find_hub_uplink().unwrap();
+            topology.set_hub_behind(now, link, &[other_key]);
         });
-        network.run_until(3.0, |network| {
-            find_hub(network, 3..6).is_some_and(|other| Some(other) != hub)
-        });
+        network.run_until(3.0, |network| find_hub(network, 3..6) == Some(expected_hub));
         network.run_for(2 * MINUTE);
         assert_eq!(network.uplink_up_count, 1);
         network.run_until(600.0, |network| find_hub(network, 3..6) == hub);

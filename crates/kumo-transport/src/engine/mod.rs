@@ -67,7 +67,7 @@ pub(crate) enum Input {
     CloseLink(LinkId),
     SetMembers(MemberSet),
     SetLinkStalled(LinkId, bool),
-    SetHubBehind(LinkId),
+    SetHubBehind(LinkId, Vec<PublicKey>),
     PublishAddress(Box<Keypair>, Address),
     SetSuspended(bool),
     SetDiskBlocked(bool),
@@ -339,7 +339,10 @@ impl Engine {
             Input::HubProbed(requester, round_trip) => {
                 self.handle_hub_probed(requester, round_trip)
             }
-            Input::SetHubBehind(link) => self.topology.set_hub_behind(self.get_time(), link),
+            Input::SetHubBehind(link, other_hubs) => {
+                self.topology
+                    .set_hub_behind(self.get_time(), link, &other_hubs)
+            }
             Input::LateAnswer => self.handle_late_answer(),
             Input::SetLinkStalled(link, is_stalled) => {
                 self.topology.set_link_stalled(link, is_stalled)

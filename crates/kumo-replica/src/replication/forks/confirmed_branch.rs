@@ -80,7 +80,16 @@ impl Forks {
             env.start_job(move || {
                 let hash = compute_confirmed_hash(&database, &history, branch.head, last_index)
                     .inspect_err(|error| {
-                        tracing::warn!("cannot compare {:?} with the history: {error}", branch.head)
+                        // After a fast-forward, the history has a gap until it is fetched.
+                        if !matches!(
+                            error.downcast_ref(),
+                            Some(kumo_store::StoreError::MissingCheckpoint { .. })
+                        ) {
+                            tracing::warn!(
+                                "cannot compare {:?} with the history: {error}",
+                                branch.head
+                            )
+                        }
                     });
                 JobOutput::BranchComparison(hash.ok().map(|hash| (proof, hash == branch.hash)))
             });

@@ -162,9 +162,11 @@ impl StepSupply {
     }
 
     /// The links whose peers get steps if they lag, each with whether no snapshot may be recommended to it.
-    pub fn list_planned_links(&self) -> BTreeMap<LinkId, bool> {
+    pub fn list_planned_links(&self, peers: &Peers) -> BTreeMap<LinkId, bool> {
         let planned = self.recipients.iter().filter_map(|(link, recipient)| {
-            let is_reserved = recipient.is_stepping() || recipient.awaits_subscription;
+            let is_reserved = recipient.is_stepping()
+                || recipient.awaits_subscription
+                || (peers.is_handing_over() && recipient.request.is_some());
             (recipient.is_planned || is_reserved).then_some((*link, is_reserved))
         });
         planned.collect()

@@ -1,20 +1,31 @@
 //! The messages of admission. A node of release 0.4.0 skips them.
 
+use kumo_log::PublicKey;
 use serde::{Deserialize, Serialize};
 
 use crate::replication::{Topic, TopicMessage};
 
 /// A message of a confirmer about the backlogs that wait for it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum AdmissionMessage {
-    /// To a device: whether it is to send only fresh writes, because its earlier batches still wait for credit.
+    /// Whether the receiver is to send only fresh writes: a device because its earlier batches still wait for credit, and a
+    /// confirmer because the sender's chain is behind.
     UploadPaused(bool),
     /// To another confirmer: the unconfirmed entries that the sender's camps have announced.
     Backlog(u64),
-    /// To another confirmer: the confirmed entries that the sender's view lacks.
-    ViewLag(u64),
-    /// To a device: the sender's view is far behind those of most confirmers, which would serve the device sooner.
-    ViewBehind,
+    /// To another confirmer.
+    ViewLag(LagReport),
+    /// To a device: the views of the sender and of these confirmers are far behind the others, which would serve it sooner.
+    ViewBehind(Vec<PublicKey>),
+}
+
+/// How far a confirmer's view is.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LagReport {
+    /// The length of its chain.
+    pub confirmed_length: u64,
+    /// The entries that its view lacks of the longest chain that it knows of.
+    pub lag_count: u64,
 }
 
 impl TopicMessage for AdmissionMessage {

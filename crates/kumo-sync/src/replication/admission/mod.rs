@@ -26,15 +26,15 @@ pub use self::{
     credit::DEFAULT_WINDOW_ENTRIES,
     fleet_backlog::{Backlogs, FleetBacklog},
     handover::{HandoverMessage, Promises},
-    message::AdmissionMessage,
-    view_lags::ViewLags,
+    message::{AdmissionMessage, LagReport},
+    view_lags::{ViewLags, ViewProgress},
 };
 use self::{
     credit::{Balance, Credit},
     usage::{MIN_FLOOD_USAGE, MIN_HEAVY_USAGE, WriterUsages},
 };
 use super::{LogRange, Peers, TopicMessage};
-use crate::topology::LinkId;
+use crate::topology::{LinkId, LinkKind};
 
 /// While most confirmers' views lag, each admits one entry in this time.
 const LAGGING_ENTRY_INTERVAL: Duration = Duration::from_micros(50);
@@ -263,6 +263,15 @@ impl AdmissionQueue {
         is_admitted
     }
 
+    /// The waiting entries of the links that `is_closed` selects.
+    pub fn count_closed_entries(&self, is_closed: impl Fn(LinkId) -> bool) -> u64 {
+        let queues = self.links.iter().filter(|(link, _)| is_closed(**link));
+        let items = queues.flat_map(|(_, queue)| &queue.items);
+        items
+            .map(|item| item.entry_count)
+            .fold(0, u64::saturating_add)
+    }
+
     /// Whether no message waits.
     pub fn is_empty(&self) -> bool {
         self.links.is_empty()
@@ -362,7 +371,16 @@ impl AdmissionQueue {
     }
 
     /// Pauses the uploads on the links that have too many waiting bytes, and resumes those that have half as many.
+    ///
+    /// A confirmer whose chain is behind also pauses the others. It would otherwise store what they have long confirmed,
+    /// and fall further behind. Its credit returns late too, so it has the camps that have moved send their batches again.
     pub fn update_pauses(&mut self, peers: &mut Peers) {
+        if peers.is_chain_behind() {
+            let closed = self
+                .links
+                .extract_if(.., |link, _| peers.get(*link).is_none());
+            self.byte_count -= closed.map(|(_, queue)| queue.byte_count).sum::<usize>();
+        }
         let max_bytes = match self.byte_count > MAX_UNPAUSED_BYTES {
             true => MAX_LINK_BYTES.min(MAX_UNPAUSED_BYTES / self.links.len()),
             false => MAX_LINK_BYTES,
@@ -370,7 +388,12 @@ impl AdmissionQueue {
         let is_paused = |(link, queue): &(&LinkId, &LinkQueue)| {
             queue.byte_count >= max_bytes >> u32::from(self.paused_links.contains(link))
         };
-        let links = BTreeSet::from_iter(self.links.iter().filter(is_paused).map(|(link, _)| *link));
+        let mut links =
+            BTreeSet::from_iter(self.links.iter().filter(is_paused).map(|(link, _)| *link));
+        if peers.is_chain_behind() {
+            let mesh = peers.iter().filter(|(_, peer)| peer.kind == LinkKind::Mesh);
+            links.extend(mesh.map(|(link, _)| link));
+        }
         for link in links.symmetric_difference(&self.paused_links) {
             let message = AdmissionMessage::UploadPaused(links.contains(link));
             peers.send(*link, &message.to_message());

@@ -4,7 +4,6 @@ use super::{usage::MAX_USAGE, *};
 use crate::{
     replication::{Access, Message},
     test_support::{STOLEN, append_run, create_graph, open_log},
-    topology::LinkKind,
 };
 
 const NOW: Duration = Duration::ZERO;
@@ -254,4 +253,16 @@ fn a_link_is_paused_until_half_of_its_waiting_bytes_are_admitted() {
         poll_pause(&mut fixture)
     });
     assert_eq!(resumptions, [None, None, None, resumption, None]);
+}
+
+#[test]
+fn the_batches_of_a_closed_link_count_as_backlog_unless_the_chain_is_behind() {
+    let (mut fixture, mut peers) = (Fixture::default(), Peers::default());
+    (0..3).for_each(|_| assert!(fixture.push_batch(LINK, 0, 1)));
+    let counts = [false, true].map(|is_behind| {
+        peers.set_chain_behind(is_behind);
+        fixture.queue.update_pauses(&mut peers);
+        fixture.queue.count_closed_entries(|link| link == LINK)
+    });
+    assert_eq!((counts, fixture.queue.byte_count), ([3 * 1024, 0], 0));
 }
