@@ -1,6 +1,6 @@
 //! Enrols the devices of camps from a spreadsheet, with a printed sheet of invitations.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, bail, ensure};
 use kumo_chain::{Change, Member, Role};
@@ -135,10 +135,10 @@ fn draft_site(
     rows: &dyn Rows,
     site: &str,
     name: Option<String>,
-    known_sites: &[String],
+    known_sites: &BTreeSet<String>,
 ) -> Result<Option<Value>> {
     let stored = query::get_site(rows, site)?;
-    if !known_sites.iter().any(|other| other == site)
+    if !known_sites.contains(site)
         && let Some(other) = known_sites
             .iter()
             .find(|other| other.to_lowercase() == site.to_lowercase())
@@ -204,20 +204,32 @@ pub fn draft_enrolment(
         ..EnrolmentDraft::default()
     };
     let stored_sites = crate::collect_items(|request| query::list_sites(reader, request))?;
-    let mut known_sites = Vec::from_iter(stored_sites.iter().map(|entry| entry.site.clone()));
-    let starts_catalogue = !query::has_site_catalogue(reader)?
-        && list.site_names.values().any(|(_, name)| name.is_some());
-    let has_other_site = known_sites
-        .iter()
-        .any(|site| !list.site_names.contains_key(site));
-    if starts_catalogue && has_other_site {
-        draft.warnings.push("the first site with a name starts the catalogue, which refuses new stock at any other site; import all sites".to_owned());
+    let membership = reader.chain().membership();
+    let limits =
+        crate::collect_items(|request| query::list_site_rights(reader, membership, request))?;
+    let mut known_sites = BTreeSet::from_iter(stored_sites.into_iter().map(|entry| entry.site));
+    known_sites.extend(limits.into_iter().flat_map(|limit| limit.sites));
+    if !query::has_site_catalogue(reader)?
+        && list.site_names.values().any(|(_, name)| name.is_some())
+    {
+        // The catalogue must not stop a site that is in use.
+        for site in known_sites
+            .iter()
+            .filter(|site| !list.site_names.contains_key(*site))
+        {
+            draft
+                .operations
+                .push(json!({"type": "site.set", "site": site, "name": site}));
+        }
+        if !draft.operations.is_empty() {
+            draft.warnings.push("site_name starts the catalogue of sites, so the sites that are in use are added too; an admin must add any later one".to_owned());
+        }
     }
     for (site, (number, name)) in list.site_names {
         let operation = draft_site(reader, &site, name, &known_sites)
             .with_context(|| format!("row {number}"))?;
         draft.operations.extend(operation);
-        known_sites.push(site);
+        known_sites.insert(site);
     }
     for (number, device) in list.devices {
         if device.sites.len() > 1 {

@@ -23,6 +23,8 @@ use crate::output::{create_progress_bar, print_result};
 
 const BUFFER_BYTES: usize = 256 << 10;
 const PARTIAL_FILE_PREFIX: &str = ".tmp-kumo-export-";
+const MIXED_SERIES_NOTE: &str = "It is encrypted, but earlier files of this directory are not. \
+    To encrypt all history, export to an empty directory.";
 const UNENCRYPTED_NOTE: &str = "It is not encrypted, because every member is a hub or may still run release 0.4.0. \
     To encrypt it, pass --recipient with a key that outlasts the hubs.";
 
@@ -114,13 +116,19 @@ pub async fn run_bundle_command(
                 result = export => result,
                 () = shutdown_request => Err(anyhow!("the export was interrupted")),
             };
+            let directory = file.is_dir().then(|| file.clone());
             let (file, byte_count) =
                 export.with_context(|| format!("cannot export a bundle to {}", file.display()))?;
             if !view && from_checkpoint.unwrap_or(0) == 0 {
                 super::health::record_backup(client).await;
             }
             let is_encrypted = find_encrypted_header(&file).await.is_some();
+            let mut has_unencrypted_file = false;
+            for path in directory.map_or(Ok(Vec::new()), |path| increments::list_paths(&path))? {
+                has_unencrypted_file |= find_encrypted_header(&path).await.is_none();
+            }
             let note = match (is_encrypted, encryption.no_encryption) {
+                (true, _) if has_unencrypted_file => MIXED_SERIES_NOTE,
                 (true, _) if encryption.recipients.is_empty() => {
                     "Only the present members can decrypt it."
                 }

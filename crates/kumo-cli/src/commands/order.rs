@@ -8,7 +8,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use kumo_documents::normalize_name;
 use kumo_documents::orders::{PickList, SuggestedLine};
-use kumo_documents::spreadsheet::{CsvExport, FileOptions};
+use kumo_documents::spreadsheet::{CsvExport, FileOptions, parse_quantity};
 use kumo_documents::waybill::DispatchDraft;
 use reqwest::Method;
 use serde::{Deserialize, Serialize};
@@ -131,7 +131,7 @@ struct Suggestion {
 
 fn parse_line(text: &str) -> Result<(String, u64)> {
     let (item, quantity) = text.rsplit_once('=').context("expected ITEM=QUANTITY")?;
-    Ok((normalize_name(item), quantity.parse()?))
+    Ok((normalize_name(item), parse_quantity(quantity, None)?))
 }
 
 fn collect_quantities(lines: Vec<(String, u64)>) -> Result<BTreeMap<String, u64>> {

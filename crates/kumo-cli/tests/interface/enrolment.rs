@@ -101,3 +101,18 @@ fn a_bad_row_is_named_and_changes_nothing() {
         (json!([]), false)
     );
 }
+
+#[test]
+fn the_first_site_name_stops_no_site_that_is_in_use() {
+    let hub = TestNode::start_with_rules(kumo_ledger::RULES_VERSION);
+    let limit = json!({"type": "member.set_sites", "member": "other", "sites": ["empty-camp"]});
+    hub.write_confirmed(&[build_receive("store", "rice", 1), limit]);
+    enrol_devices(&hub, CLEAN_FILE, &[]);
+    for site in ["store", "empty-camp", "camp", "depot"] {
+        hub.write(build_receive(site, "soap", 1));
+    }
+    assert_eq!(
+        enrol_devices(&hub, CLEAN_FILE, &[])["changed_sites"],
+        json!([])
+    );
+}

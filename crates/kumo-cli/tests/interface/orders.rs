@@ -193,6 +193,8 @@ fn the_commands_order_approve_pick_and_ship_in_parts_without_a_link() {
             "",
         );
     }
+    let arguments = ["order", "create", "rice=1", "--site=camp", "--from=camp"];
+    camp.assert_command_fails(&arguments, b"", "give another supplier");
     let orders = camp.get_items("/v1/orders");
     assert_eq!(orders.as_array().unwrap().len(), 1);
     assert_eq!(
@@ -205,7 +207,7 @@ fn the_commands_order_approve_pick_and_ship_in_parts_without_a_link() {
     crate::support::wait_until("the depot has the order", || {
         read_order(&depot, "depot")[0] == "requested"
     });
-    run_text(&depot, &format!("order approve {name} rice=100"), "");
+    run_text(&depot, &format!("order approve {name} rice=١٠٠"), "");
     assert!(run_text(&depot, &format!("order pick {name}"), "").contains("2098-01-01"));
     for (lines, fragment) in [
         ("rice=101", "only 100 of \"rice\""),

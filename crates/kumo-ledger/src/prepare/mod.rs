@@ -208,6 +208,11 @@ impl Preparer<'_> {
             }
             Action::ChangeOrder(change) => {
                 if let OrderStep::Create { supplier } = change.step {
+                    if supplier == change.site {
+                        self.executor.reject(crate::reason::UNKNOWN_SITE, || {
+                            "`from` equals `site`; give another supplier".into()
+                        });
+                    }
                     self.check_name(Table::Site, supplier)?;
                     for &(item, _) in &change.lines {
                         self.check_stock_names(StockKey {

@@ -82,6 +82,15 @@ fn a_bundle_is_not_encrypted_to_hubs_alone_or_beside_release_0_4_0() {
             .contains("pass --recipient")
     );
 
+    let directory = tempfile::tempdir().unwrap();
+    let arguments = ["bundle", "export", directory.path().to_str().unwrap()];
+    hub.run_json(&arguments);
+    let _tablet = hub.start_member("tablet", &["writer"]);
+    assert!(
+        hub.run_text(&arguments, b"")
+            .contains("earlier files of this directory are not")
+    );
+
     let old_hub = TestNode::start_with_rules(6);
     let _tablet = old_hub.start_member("tablet", &["writer"]);
     assert!(!export_with(&old_hub, "bundle", &[]).1);
