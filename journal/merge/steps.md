@@ -17,6 +17,8 @@ A start range costs bytes, since the rows that change within it have no known ol
 
 ## Size
 
+These figures are of the first codec. [A faster one](../codecs/step-codec.md) has replaced it.
+
 `cargo run --profile fast -p kumo-microbench --example step_sizes` reads a hub's differences. These are from a return of 150 camps with 9.6 million operations:
 76 MB in 40 files. The totals include about 2.3 MB of initial stock.
 
@@ -84,8 +86,10 @@ The simulator's scenarios found the early recommendation and the discarded view.
 
 ## Left
 
-- Coding the keys of existing rows by their rank in the view would save an estimated 0.55 MB of 8.85.
-- A camp that goes offline between two certified snapshots has none that matches its history. Keeping the earlier snapshot, the steps and the checkpoints between them would close that.
+- A camp that goes offline between two certified snapshots has none that matches its history. None of three designs is built:
+  - The device keeps its earlier snapshot, its steps and the checkpoints between them. A fast-forward hides those checkpoints today, and a subscription, a bundle and the view's rebuild would each have to read across the gaps.
+  - Steps end only where all hubs build a snapshot, and a device installs one only with its certificate. That adds a build per step to the hubs' busiest time, and each step waits for a majority.
+  - A device supplies its own view under the step's signed digest. That digest does not resist forgery, so a stolen device could give a wiped one any rows.
 - A new device still downloads whole chunks, and a restart discards a partial one.
 - A step stays within one epoch, so a change of hubs costs every absent device a snapshot.
 - An overloaded view gets steps only while at least one snapshot interval is unsent or announced. It replays the checkpoints that it stores when a merge ends.
