@@ -21,7 +21,7 @@ Times are the median and the worst of three alternating runs. Merging the differ
 | --- | --- | --- | --- | --- | --- | --- |
 | Standard, seed 2 | 2.51 | 9.42 | 8.23 | 4.2; 4.3 | 0.66; 0.69 | 0.79; 0.82 |
 | Rich | 1.53 | 12.69 | 11.88 | 10.6; 10.8 | 2.3; 2.6 | 2.5; 2.8 |
-| Field | 0.99 | 5.83 | 5.24 | 7.3; 7.6 | 1.1; 1.1 | 1.3; 1.3 |
+| Field | 0.99 | 5.83 | 5.24 | 7.6; 8.8 | 1.0; 1.1 | 1.2; 1.3 |
 | A truck's | 0.99 | 3.82 | 3.83 | 3.1; 3.2 | 0.58; 0.71 | 0.71; 0.85 |
 
 The codec was tuned on seed 1 of all three kinds. Seed 2 gave 8.29 MB before the last change below, which it and the truck's data suggested.
@@ -97,6 +97,9 @@ A budget of 5 MB a day still cannot keep a view of field data [two hours old](..
   instead of 4.0 and started just as early, which first looked like a loss of the new codec. Only a peer towards the confirmers now gets the report.
 - **The first step of a load started within a long difference.** The first four differences are now a quarter as long. Their gain was not measured by itself.
 - **The header's estimate was up to three times off,** and the status showed it as the progress. Each piece now states the share of the differences that the hub has read.
+- **The promise check's absence, with periods of 20,000 entries, reported 118 entries as applied twice.** Its 200,000 operations spanned ten periods, and a hub that was restored and offline then saved
+  a retry whose key had expired. The ledger applied it and flagged its rows, as [documented](../../docs/guarantees.md#retries), but the check has no exemption for that. The absence is therefore
+  no default with `--period-entries`. That run, at a load average of 400 to 680, also had nine reads that were refused for too long after a restart of all nodes, and one stall without a cause.
 
 `change_stream` and `steps` were each fuzzed for 15 minutes on a shared core, with 155,000 and 65,000 inputs, and found nothing.
 

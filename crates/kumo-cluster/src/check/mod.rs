@@ -65,7 +65,7 @@ pub struct CheckArguments {
     #[command(flatten)]
     load: LoadArgs,
     /// Operations that all local devices miss at the start. They must then catch up by steps, which takes about
-    /// 200000 [default: 200000 with at least 60 --seconds, and otherwise 0].
+    /// 200000 [default: 200000 with at least 60 --seconds and no --period-entries, and otherwise 0].
     #[arg(long, value_name = "COUNT", conflicts_with_all = ["upgrade_from", "nodes", "hub_hosts", "load_record"])]
     absence_operations: Option<usize>,
     #[command(flatten)]
@@ -187,7 +187,9 @@ impl CheckArguments {
     }
 
     fn count_absence_operations(&self) -> usize {
+        // With short periods, the keys of its writes would expire before their retries.
         let is_default = self.seconds >= MIN_ABSENCE_RUN_SECONDS
+            && self.period_entries.is_none()
             && self.upgrade_from.is_none()
             && self.devices > 0;
         (self.absence_operations).unwrap_or(DEFAULT_ABSENCE_OPERATIONS * usize::from(is_default))
