@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
 use super::clock_sampler::run_sampler;
-use super::indexer::{run_indexer, truncate_index};
+use super::indexer::{run_compactor, run_indexer, truncate_index};
 use super::local_index::run_local_indexer;
 use super::reconciliation::run_reconcilers;
 use super::{LocalWork, Priority, RunState, Runtime, Shared, spawn_thread};
@@ -50,6 +50,16 @@ pub(super) fn start_threads(
         "kumo-index",
         Priority::Background,
         run_index,
+    )?;
+    runtime.resources.lock().threads.push(thread);
+    let compaction_client = Arc::clone(&client);
+    let run_compaction =
+        move || _ = compaction_client.run_until_stopped(run_compactor(&compaction_client));
+    let thread = spawn_thread(
+        &runtime.shared,
+        "kumo-compact",
+        Priority::Background,
+        run_compaction,
     )?;
     runtime.resources.lock().threads.push(thread);
     let run_reconcile = move || _ = client.run_until_stopped(run_reconcilers(&client));

@@ -5,11 +5,12 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 use std::{fs, io};
 
-use kumo_view::{ViewKind, ViewReader};
+use kumo_replica::HubRoute;
+use kumo_view::{ViewError, ViewKind, ViewReader};
 use tokio::time::sleep;
 
-use super::background::BackgroundClient;
-use super::merge_pacing::{POLL_INTERVAL, is_indexing_due};
+use super::background::{BackgroundClient, BacklogStatus};
+use super::merge_pacing::{INDEXING_INTERVAL, POLL_INTERVAL, is_indexing_due};
 
 /// The pause after a failure, such as a full disk or history that is still being fetched.
 const RETRY_INTERVAL: Duration = Duration::from_secs(30);
@@ -69,10 +70,10 @@ pub(super) fn truncate_index(client: &BackgroundClient) -> io::Result<()> {
     (foreign_files.into_iter()).try_for_each(|(path, _)| fs::remove_file(path))
 }
 
-/// Compacts the index, and extends it unless the reconciler's thread does.
+/// Extends the index, unless the reconciler's thread does.
 pub(super) async fn run_indexer(client: &BackgroundClient) {
     let (mut routes, mut indexer) = (client.shared.hub_route.subscribe(), Indexer::new(false));
-    let is_confirmer = |route: &kumo_replica::HubRoute| route.confirmer_epoch.is_some();
+    let (mut status, mut status_due_at) = (BacklogStatus::default(), Duration::ZERO);
     loop {
         if !is_confirmer(&routes.borrow()) {
             client.shared.view.set_trace_start(None);
@@ -80,25 +81,55 @@ pub(super) async fn run_indexer(client: &BackgroundClient) {
         if routes.wait_for(is_confirmer).await.is_err() {
             return;
         }
-        let Ok(status) = client.fetch_backlog_status().await else {
-            sleep(RETRY_INTERVAL).await;
-            continue;
-        };
-        let has_worked = client
-            .shared
-            .view
-            .read(ViewKind::Confirmed)
-            .is_some_and(|reader| {
-                release_traces(client, &reader);
-                let pending_count = status.count_pending(reader.length());
-                indexer.compact_index(client, &reader)
-                    || (!client.is_reconciling.load(Ordering::Relaxed)
-                        && indexer.run_due_step(client, &reader, pending_count))
-            });
-        if !has_worked {
-            sleep(POLL_INTERVAL).await;
+        let now = client.shared.clock.read_monotonic();
+        if now >= status_due_at {
+            status = client.fetch_backlog_status().await.unwrap_or_default();
+            status_due_at = now + INDEXING_INTERVAL;
+        }
+        let reader = client.shared.view.read(ViewKind::Confirmed);
+        let has_worked = reader.is_some_and(|reader| {
+            release_traces(client, &reader);
+            !client.is_reconciling.load(Ordering::Relaxed)
+                && indexer.run_due_step(client, &reader, status.count_pending(reader.length()))
+        });
+        match has_worked {
+            true => tokio::task::yield_now().await,
+            false => sleep(POLL_INTERVAL).await,
         }
     }
+}
+
+/// Merges the runs of the index, while another thread may extend it.
+pub(super) async fn run_compactor(client: &BackgroundClient) {
+    let mut routes = client.shared.hub_route.subscribe();
+    while routes.wait_for(is_confirmer).await.is_ok() {
+        match compact_index(client) {
+            Ok(true) => tokio::task::yield_now().await,
+            Ok(false) => sleep(POLL_INTERVAL).await,
+            Err(error) => {
+                tracing::debug!(%error, "cannot compact the index");
+                sleep(RETRY_INTERVAL).await;
+            }
+        }
+    }
+}
+
+/// Returns whether it has merged runs.
+fn compact_index(client: &BackgroundClient) -> Result<bool, ViewError> {
+    let reader = client.shared.view.read(ViewKind::Confirmed);
+    let service = client.shared.view.application().get_history_service();
+    let Some((reader, service)) = reader.zip(service) else {
+        return Ok(false);
+    };
+    let result = service.compact_index(&reader, &client.directory.data_path(), &|| {
+        client.shared.is_stopped()
+    });
+    super::allocator::release_thread_memory();
+    result
+}
+
+fn is_confirmer(route: &HubRoute) -> bool {
+    route.confirmer_epoch.is_some()
 }
 
 /// One thread's work on the index. Each method returns whether it has done a step.
@@ -106,9 +137,8 @@ pub(super) struct Indexer {
     is_reconciling: bool,
     /// When the index last had all confirmed entries that it stores.
     current_at: Option<Duration>,
-    /// After a failure, when to extend the index again, and when to compact it again.
+    /// After a failure, when to extend the index again.
     extension_retry_at: Duration,
-    compaction_retry_at: Duration,
 }
 
 impl Indexer {
@@ -117,7 +147,6 @@ impl Indexer {
             is_reconciling,
             current_at: None,
             extension_retry_at: Duration::ZERO,
-            compaction_retry_at: Duration::ZERO,
         }
     }
 
@@ -160,23 +189,6 @@ impl Indexer {
             self.current_at = Some(now);
         }
         has_extended
-    }
-
-    fn compact_index(&mut self, client: &BackgroundClient, reader: &ViewReader) -> bool {
-        let service = reader.application().get_history_service();
-        let now = client.shared.clock.read_monotonic();
-        let Some(service) = service.filter(|_| now >= self.compaction_retry_at) else {
-            return false;
-        };
-        let result = service.compact_index(reader, &client.directory.data_path(), &|| {
-            client.shared.is_stopped()
-        });
-        super::allocator::release_thread_memory();
-        result.unwrap_or_else(|error| {
-            tracing::debug!(%error, "cannot compact the index");
-            self.compaction_retry_at = now + RETRY_INTERVAL;
-            false
-        })
     }
 }
 

@@ -21,7 +21,7 @@ const LARGE_BATCH_ENTRIES: u64 = 1 << 17;
 /// The longest time without an observation while more than two such batches are pending.
 const LARGE_MERGE_INTERVAL: Duration = Duration::from_secs(5);
 /// The interval at which the index catches up without a merge.
-const INDEXING_INTERVAL: Duration = Duration::from_secs(5);
+pub(super) const INDEXING_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Paces the calls of [`Reconciler::observe_history`](kumo_view::Reconciler::observe_history).
 #[derive(Default)]
