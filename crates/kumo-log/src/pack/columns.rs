@@ -34,9 +34,11 @@ struct PreviousHeader {
 pub(super) fn write_columns(slices: &[Slice], content: &mut Content) {
     let mut headers = HeaderWriter::new(slices);
     let mut bodies = BodyWriter::new();
-    for entry in slices.iter().flat_map(|slice| slice.entries.iter()) {
-        headers.push(&entry);
-        bodies.push(&entry.payload);
+    for slice in slices {
+        for entry in slice.entries.iter() {
+            headers.push(&entry);
+            bodies.push(&entry.payload);
+        }
     }
     headers.finish(content);
     bodies.finish(content);

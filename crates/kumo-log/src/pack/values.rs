@@ -4,9 +4,9 @@
 //! The others (identifiers, notes) are listed in order of first use, and a repetition is coded as a
 //! distance in that list, which is small for an identifier that is used a few times in a row.
 
-use std::{cmp::Reverse, ops::Range};
+use std::{cmp::Reverse, hash::BuildHasher, ops::Range};
 
-use hashbrown::HashMap;
+use hashbrown::{DefaultHashBuilder, HashTable};
 
 use super::chunks::Content;
 use super::integers::{IntegerReader, IntegerWriter};
@@ -26,7 +26,9 @@ const FIRST_FREQUENT_CODE: u64 = 2;
 
 #[derive(Default)]
 pub(super) struct ValueWriter<'a> {
-    indexes: HashMap<&'a [u8], u32>,
+    /// The hash and the index of each of `values`. With the hash, growing reads no value.
+    indexes: HashTable<(u32, u32)>,
+    hasher: DefaultHashBuilder,
     /// Each distinct value with its use count, in order of first use.
     values: Vec<(&'a [u8], u32)>,
     /// An index into `values` for each use.
@@ -36,10 +38,16 @@ pub(super) struct ValueWriter<'a> {
 impl<'a> ValueWriter<'a> {
     #[inline]
     pub fn push(&mut self, value: &'a [u8]) {
-        let index = *self.indexes.entry(value).or_insert_with(|| {
-            self.values.push((value, 0));
-            self.values.len() as u32 - 1
+        let widen_hash = |&(hash, _): &(u32, u32)| u64::from(hash) << u32::BITS | u64::from(hash);
+        let (hash, values) = (self.hasher.hash_one(value) as u32, &mut self.values);
+        let is_match =
+            |&(other, index): &(u32, u32)| other == hash && values[index as usize].0 == value;
+        let entry = (self.indexes).entry(widen_hash(&(hash, 0)), is_match, widen_hash);
+        let entry = entry.or_insert_with(|| {
+            values.push((value, 0));
+            (hash, values.len() as u32 - 1)
         });
+        let index = entry.get().1;
         self.values[index as usize].1 += 1;
         self.uses.push(index);
     }

@@ -20,60 +20,89 @@ const MIN_REFERENCED_BYTES: usize = 3;
 
 /// Splits the long values of the row chunk `columns`.
 pub(super) fn split_values(columns: &[Vec<u8>]) -> Result<Vec<Vec<u8>>, DecodeError> {
-    let (mut integers, mut values) = (vec![Vec::new(); INTEGER_COUNT], &columns[LONG_VALUES][..]);
+    let mut max_lengths = [0; INTEGER_COUNT];
+    read_integers(columns, |index, integer| {
+        max_lengths[index] = max_lengths[index].max(integer.len())
+    })?;
+    let mut writers = max_lengths.map(IntegerWriter::new);
+    read_integers(columns, |index, integer| {
+        writers[index].push_integer(integer)
+    })?;
+    Ok((writers.into_iter().flat_map(IntegerWriter::finish_columns)).collect())
+}
+
+/// Calls `visit` with the index and the bytes of each varint of each long value.
+#[inline(always)]
+fn read_integers(
+    columns: &[Vec<u8>],
+    mut visit: impl FnMut(usize, &[u8]),
+) -> Result<(), DecodeError> {
+    let mut values = &columns[LONG_VALUES][..];
     visit_integers(columns, |index, max_length| {
         let length = values
             .iter()
             .take(max_length)
             .position(|&byte| byte < 0x80)
             .map_or(max_length, |offset| offset + 1);
-        integers[index].push(codec::read_bytes(&mut values, length as u64)?);
+        visit(index, codec::read_bytes(&mut values, length as u64)?);
         Ok(length)
     })?;
     match values.is_empty() {
-        true => Ok(integers
-            .iter()
-            .flat_map(|integers| split_integers(integers))
-            .collect()),
+        true => Ok(()),
         false => Err(DecodeError::Invalid("length of the long value column")),
     }
 }
 
-fn split_integers(integers: &[&[u8]]) -> [Vec<u8>; COLUMNS_PER_INTEGER] {
-    let (references, mut columns) = (
-        build_references(integers).unwrap_or_default(),
-        <[Vec<u8>; COLUMNS_PER_INTEGER]>::default(),
-    );
-    for (index, integer) in integers.iter().enumerate() {
-        if references
-            .get(index)
-            .is_none_or(|&reference| reference == 0)
-        {
+/// Writes the columns of one varint, without references and, if its values are long enough, also with them.
+#[derive(Default)]
+struct IntegerWriter {
+    plain_columns: [Vec<u8>; COLUMNS_PER_INTEGER],
+    referenced_columns: [Vec<u8>; COLUMNS_PER_INTEGER],
+    /// The reference of each value, whose key has its length and its bytes.
+    dictionary: Option<hashbrown::HashMap<u64, u8>>,
+}
+
+impl IntegerWriter {
+    fn new(max_length: usize) -> Self {
+        let has_references = (MIN_REFERENCED_BYTES..=BYTES_PER_INTEGER).contains(&max_length);
+        Self {
+            dictionary: has_references.then(Default::default),
+            ..Self::default()
+        }
+    }
+
+    #[inline(always)]
+    fn push_integer(&mut self, integer: &[u8]) {
+        let push_bytes = |columns: &mut [Vec<u8>; COLUMNS_PER_INTEGER]| {
             for (byte_index, &byte) in integer.iter().enumerate() {
                 columns[byte_index.min(BYTES_PER_INTEGER - 1)].push(byte);
             }
+        };
+        push_bytes(&mut self.plain_columns);
+        let Some(dictionary) = &mut self.dictionary else {
+            return;
+        };
+        let key = (integer.iter()).fold(integer.len() as u64, |key, &byte| {
+            key << 8 | u64::from(byte)
+        });
+        let reference = dictionary.get(&key).copied().unwrap_or(0);
+        self.referenced_columns[BYTES_PER_INTEGER].push(reference);
+        if reference == 0 {
+            push_bytes(&mut self.referenced_columns);
+            if dictionary.len() < MAX_DICTIONARY_LENGTH {
+                dictionary.insert(key, dictionary.len() as u8 + 1);
+            }
         }
     }
-    columns[BYTES_PER_INTEGER] = references;
-    columns
-}
 
-fn build_references(integers: &[&[u8]]) -> Option<Vec<u8>> {
-    let max_length = integers.iter().map(|integer| integer.len()).max();
-    max_length.filter(|length| (MIN_REFERENCED_BYTES..=BYTES_PER_INTEGER).contains(length))?;
-    let mut dictionary = std::collections::HashMap::new();
-    let references = Vec::from_iter(integers.iter().map(|&integer| {
-        let reference = dictionary.get(integer).copied().unwrap_or(0);
-        if reference == 0 && dictionary.len() < MAX_DICTIONARY_LENGTH {
-            dictionary.insert(integer, dictionary.len() as u8 + 1);
+    fn finish_columns(self) -> [Vec<u8>; COLUMNS_PER_INTEGER] {
+        let references = &self.referenced_columns[BYTES_PER_INTEGER];
+        let repetition_count = (references.iter().filter(|&&reference| reference != 0)).count();
+        match self.dictionary.is_some() && 4 * repetition_count >= references.len() {
+            true => self.referenced_columns,
+            false => self.plain_columns,
         }
-        reference
-    }));
-    let repetition_count = references
-        .iter()
-        .filter(|&&reference| reference != 0)
-        .count();
-    (4 * repetition_count >= references.len()).then_some(references)
+    }
 }
 
 /// Reverses [`split_values`].
