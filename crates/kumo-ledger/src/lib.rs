@@ -17,6 +17,7 @@ mod application;
 pub mod audit;
 mod enrolment;
 mod escrow;
+mod goods_trial;
 mod json;
 mod migration;
 pub mod names;
@@ -37,6 +38,7 @@ mod versions;
 mod view_hash;
 
 pub use application::{Ledger, get_required_rules_version, has_earlier_rules};
+pub use goods_trial::GoodsTrial;
 pub use json::{
     build_operation_schema, format_operation, parse_operation, parse_operation_into,
     parse_recorded_operation, write_operation_json,

@@ -2,12 +2,12 @@
 
 use kumo_ledger_frozen::formats::RowOverlay;
 use kumo_log::{EntryId, LogId};
-use kumo_view::{Context, Refusal, ViewError, ViewReader, Writer, WriterView};
+use kumo_view::{Context, OrderedOperation, Refusal, ViewError, ViewReader, Writer, WriterView};
 
 use crate::operation::{Action, decode_operations};
 
 /// Stands for the entry that is not written.
-const TRIAL_ID: EntryId = EntryId {
+pub(crate) const TRIAL_ID: EntryId = EntryId {
     log: LogId([0; 16]),
     index: 0,
 };
@@ -27,6 +27,18 @@ fn precheck_entry(
     bytes: &[u8],
     overlay: &mut RowOverlay<'_>,
 ) -> Result<Option<Refusal>, ViewError> {
+    let context = Context::new(TRIAL_ID, writer);
+    execute_entry(reader, &context, bytes, overlay, &|_| Ok(None))
+}
+
+/// Executes `bytes` on `overlay`, and returns the precheck's refusal. `overlay.keys` then has the rows that it used.
+pub(crate) fn execute_entry(
+    reader: &ViewReader,
+    context: &Context<'_>,
+    bytes: &[u8],
+    overlay: &mut RowOverlay<'_>,
+    read_operation: &dyn Fn(EntryId) -> Result<Option<OrderedOperation>, ViewError>,
+) -> Result<Option<Refusal>, ViewError> {
     overlay.keys.clear();
     let view = WriterView {
         has_precheck: true,
@@ -44,10 +56,9 @@ fn precheck_entry(
         may_lack_own_writes: false,
         restrictions: &[],
         writer_role_start: 0,
-        read_operation: &|_| Ok(None),
+        read_operation,
     };
-    let preparation =
-        crate::prepare::prepare_entry(bytes, &Context::new(TRIAL_ID, writer), overlay, view)?;
+    let preparation = crate::prepare::prepare_entry(bytes, context, overlay, view)?;
     overlay.failure.take().map_or(Ok(preparation.refusal), Err)
 }
 

@@ -1,6 +1,7 @@
 //! Measures what entries write off, and whether they override a protection.
 //!
 //! A write-off takes goods out of stock and transit without issuing them. No gain offsets one.
+//! It is the greater of what an operation states, which a merge may apply, and of what it does to the present view.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -10,10 +11,10 @@ use kumo_ledger::operation::{
     MovementOptions, Operation, Target, decode_operations,
 };
 use kumo_ledger::rows::{DecisionRow, StockKey, StockRow, Table, TransitRow, decode_record};
-use kumo_ledger::{has_earlier_rules, query, tag};
+use kumo_ledger::{GoodsTrial, has_earlier_rules, query, tag};
 use kumo_log::EntryId;
 use kumo_node::Node;
-use kumo_view::{Conflict, Rows, ViewError, ViewKind, ViewReader};
+use kumo_view::{Conflict, Rows, ViewError, ViewKind, ViewReader, Writer};
 
 use crate::error::ApiResult;
 use crate::work::Cost;
@@ -55,11 +56,20 @@ pub async fn assess_entries(
         // Without a hub, the quantity of such a decision is unknown.
         false => (node.search_history(&reader, TargetSearch { ids }).await).unwrap_or_default(),
     };
+    let (key, timestamp_ms) = (node.public_key(), node.read_wall_clock_ms());
     Cost::Write
         .run(move || {
+            let writer = Writer::from_chain(reader.chain(), key, reader.chain().checkpoint_count());
+            let needs_trial = !has_earlier_rules(&reader)
+                && (entries.iter())
+                    .flat_map(|bytes| decode_operations(bytes).unwrap_or_default())
+                    .any(|operation| may_lose_unstated_goods(&operation));
             let assessor = Assessor {
                 reader: &reader,
-                pruned_targets,
+                pruned_targets: &pruned_targets,
+                trial: needs_trial
+                    .then(|| GoodsTrial::new(&reader, &writer, &pruned_targets, timestamp_ms)),
+                issued_quantity: 0,
                 has_precheck,
                 has_moved_goods: false,
                 has_counted: false,
@@ -87,6 +97,29 @@ fn list_pruned_candidates(entries: &[Vec<u8>], reader: &ViewReader) -> ApiResult
         }
     }
     Ok(Vec::from_iter(ids))
+}
+
+/// Whether the rules may derive a loss from `operation`, through a closure, a short receipt or a count that includes it.
+fn may_lose_unstated_goods(operation: &Operation<'_>) -> bool {
+    match &operation.action {
+        Action::Move(movement) => matches!(movement.kind, MovementKind::Receipt(_)),
+        action => matches!(
+            action,
+            Action::EndHandoff(_) | Action::JoinReceipt { .. } | Action::Decide(_)
+        ),
+    }
+}
+
+/// Sums the lines of the issues in `operations`.
+fn sum_issues(operations: &[Operation<'_>]) -> u64 {
+    let mut sum = 0u64;
+    for operation in operations {
+        if let (Action::Move(movement), tag::STOCK_ISSUE) = (&operation.action, operation.type_tag)
+        {
+            sum = (movement.lines.iter()).fold(sum, |sum, line| sum.saturating_add(line.quantity));
+        }
+    }
+    sum
 }
 
 /// What `line` adds to the goods in stock and in transit, other than by an issue.
@@ -122,7 +155,10 @@ fn convert_name(name: &[u8]) -> &str {
 
 struct Assessor<'a> {
     reader: &'a ViewReader,
-    pruned_targets: PrunedTargets,
+    pruned_targets: &'a PrunedTargets,
+    trial: Option<GoodsTrial<'a>>,
+    /// What the present decision issues.
+    issued_quantity: u64,
     has_precheck: bool,
     /// Whether an earlier operation of the request may have changed the rows that `reader` shows.
     has_moved_goods: bool,
@@ -144,7 +180,7 @@ impl Assessor<'_> {
         for (index, bytes) in entries.iter().enumerate() {
             let (mut quantity, earlier_increase) = (0u64, self.dispatch_increase);
             for operation in decode_operations(bytes).unwrap_or_default() {
-                quantity = quantity.saturating_add(self.measure_operation(&operation)?);
+                quantity = quantity.saturating_add(self.measure_write_off(index, &operation)?);
                 self.has_moved_goods |= matches!(
                     operation.action,
                     Action::Move(_)
@@ -163,6 +199,26 @@ impl Assessor<'_> {
         let implied_loss = self.dispatch_increase.saturating_sub(self.receipt_loss);
         assessment.quantity = assessment.quantity.saturating_add(implied_loss);
         Ok(assessment)
+    }
+
+    /// Adds to what `operation` states any further decrease of goods in the trial.
+    fn measure_write_off(
+        &mut self,
+        entry_index: usize,
+        operation: &Operation<'_>,
+    ) -> ApiResult<u64> {
+        let earlier_increase = self.dispatch_increase;
+        let stated_quantity = self.measure_operation(operation)?;
+        let other_quantity = std::mem::take(&mut self.issued_quantity)
+            .saturating_add(self.dispatch_increase - earlier_increase);
+        let decrease = match &mut self.trial {
+            Some(trial) => trial.measure_decrease(entry_index, operation)?,
+            None => 0,
+        };
+        Ok(match may_lose_unstated_goods(operation) {
+            true => stated_quantity.max(decrease.saturating_sub(other_quantity)),
+            false => stated_quantity,
+        })
     }
 
     fn measure_operation(&mut self, operation: &Operation<'_>) -> ApiResult<u64> {
@@ -366,7 +422,10 @@ impl Assessor<'_> {
             target.apply_amendments(&row.amended_lines);
         }
         Ok(match &decision.kind {
-            DecisionKind::Correct => sum_losses(&target.operations, 1),
+            DecisionKind::Correct => {
+                self.issued_quantity = sum_issues(&target.operations);
+                sum_losses(&target.operations, 1)
+            }
             DecisionKind::Resolve | DecisionKind::Reverse => sum_losses(&target.operations, -1),
             DecisionKind::Amend(amendment) => self.measure_amendment(amendment, &target)?,
         })
@@ -397,6 +456,7 @@ impl Assessor<'_> {
         // The greater outflow keeps the target's `override_escrow`.
         self.overrides_protection |= increase > 0 && movement.options.overrides_escrow;
         match movement.kind {
+            _ if type_tag == tag::STOCK_ISSUE => self.issued_quantity = increase,
             MovementKind::Receipt(_) => self.receipt_loss = self.receipt_loss.saturating_add(loss),
             MovementKind::Dispatch(shipment) if !self.is_in_transit(shipment.name, &line)? => {
                 self.dispatch_increase = self.dispatch_increase.saturating_add(increase)

@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 
 use kumo_log::EntryId;
 use kumo_log::field::write_integer;
-use kumo_view::{HistoryItem, HistorySearch, SearchContext, ViewError, ViewReader};
+use kumo_view::{
+    HistoryItem, HistorySearch, OrderedOperation, Outcome, SearchContext, ViewError, ViewReader,
+};
 use serde::{Deserialize, Serialize};
 
 use super::forgotten_decisions::{PRUNED_PROBLEM, find_problem, has_decision_row, list_target_ids};
@@ -43,6 +45,17 @@ impl PrunedTarget {
             is_applied: entry.outcome.is_applied(),
             problem: None,
         }
+    }
+
+    /// Returns it as an entry that a decision can change, if it was applied. Its writer is unknown.
+    pub(crate) fn to_applied_operation(&self) -> Option<OrderedOperation> {
+        self.is_applied.then(|| OrderedOperation {
+            bytes: self.bytes.clone(),
+            writer: Default::default(),
+            checkpoint_count: self.checkpoint_count,
+            timestamp_ms: self.timestamp_ms,
+            outcome: Outcome::Applied,
+        })
     }
 }
 

@@ -306,6 +306,72 @@ fn a_short_acceptance_needs_a_supervisor_under_earlier_rules() {
 }
 
 #[test]
+fn a_loss_that_the_rules_derive_needs_a_supervisor() {
+    let node = TestNode::start_founder();
+    add_accounts(&node);
+    let clerk = Session::open(&node, "amina");
+    let write = |operation| write_entry(&node, operation);
+    // A closure follows other entries only under a name that is never reused.
+    let name_trip = |item: &str| format!("{item}-7c9e6679-7425-40de-944b-e07fc1f90ae7");
+    let dispatch = |item| {
+        write(build_receive("north", item, 500));
+        write(add_fields(
+            build_offer(item),
+            json!({"handoff": name_trip(item)}),
+        ))
+    };
+    let build_part = |item, expected, quantity| {
+        let receipt = build_receipt(item, expected, quantity);
+        add_fields(receipt, json!({"shipment": name_trip(item)}))
+    };
+    let build_closure = |item| add_fields(build_part(item, 1, 0), json!({"closes": true}));
+    let close_after_part = |item| {
+        dispatch(item);
+        let part = write(build_part(item, 99, 99));
+        write(build_closure(item));
+        part
+    };
+    let build_amendment = |id, item, quantity| json!({"type": "entry.amend", "id": id, "item": item, "quantity": quantity});
+    let build_move = |item, quantity| json!({"type": "stock.move", "from": "north", "to": "south", "item": item, "quantity": quantity});
+    let part_amendment = build_amendment(close_after_part("amended"), "amended", 0);
+    write(build_amendment(dispatch("raised"), "raised", 400));
+    let batch = [
+        build_part("batched", 100, 99),
+        build_amendment(dispatch("batched"), "batched", 400),
+    ];
+    let count_after_move = |item, counted| {
+        write(build_receive("north", item, 500));
+        let id = write(build_move(item, 300));
+        write(build_count("north", item, counted));
+        json!({"type": "entry.reverse", "id": id})
+    };
+    let requests = [
+        (
+            json!({"type": "entry.reverse", "id": close_after_part("reversed")}),
+            99,
+        ),
+        (add_fields(part_amendment, json!({"expected": 0})), 99),
+        (build_closure("raised"), 301),
+        (json!({"type": "batch", "operations": batch}), 301),
+        (count_after_move("moved", 200), 300),
+    ];
+    for (operation, quantity) in requests {
+        println!("{operation}");
+        clerk.post_operation(operation.clone()).assert_error(
+            403,
+            "supervisor_required",
+            &format!("a write-off of {quantity} "),
+        );
+        clerk.post_approved(OPERATIONS, &[operation]).expect_ok();
+        assert_eq!(read_last_operation(&node)["operator"], APPROVED_OPERATOR);
+    }
+    // The count has found that these goods never left.
+    clerk
+        .post_operation(count_after_move("found", 500))
+        .expect_ok();
+}
+
+#[test]
 fn routine_work_needs_no_supervisor() {
     let node = TestNode::start_founder();
     add_accounts(&node);
