@@ -169,6 +169,7 @@ directory and give it a line here. `scripts/check_links.py` checks that.
 - [Fault tests on real processes](testing/fault-tests.md)
 - [One harness for the fault tests](testing/fault-test-harness.md)
 - [The changed tests of release 0.5.0](testing/changed-tests-0.5.0.md)
+- [A user's test of the features of 0.5.0](testing/user-test-0.5.0.md)
 - [Why the fault tests passed 0.1.0](testing/test-gaps.md)
 - [Fuzzing](testing/fuzzing.md)
 - [The goods model](testing/goods-model.md): the rules against simulated shelves
