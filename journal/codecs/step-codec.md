@@ -100,6 +100,8 @@ A budget of 5 MB a day still cannot keep a view of field data [two hours old](..
 - **The promise check's absence, with periods of 20,000 entries, reported 118 entries as applied twice.** Its 200,000 operations spanned ten periods, and a hub that was restored and offline then saved
   a retry whose key had expired. The ledger applied it and flagged its rows, as [documented](../../docs/guarantees.md#retries), but the check has no exemption for that. The absence is therefore
   no default with `--period-entries`. That run, at a load average of 400 to 680, also had nine reads that were refused for too long after a restart of all nodes, and one stall without a cause.
+- **The absence also exposes a retry that is not reversed,** with `kumo check --seed 2`. The restored hub had lost over 256 keys, and saved a `handoff.accept` again. The merge applied it to a later
+  handoff of that name, and flagged the rows. The ledger tolerates a repeated end of a handoff, but its automatic reversal covers only other movements. That is not fixed.
 
 `change_stream` and `steps` were each fuzzed for 15 minutes on a shared core, with 155,000 and 65,000 inputs, and found nothing.
 
