@@ -17,7 +17,8 @@ every byte of both entries can be the same in both. Any function of the entries 
 | Derive the question from the list of deliveries | A pruned device asks its hub for that list, so the Waybills page would use the uplink at each refresh. |
 | **The rules keep the later of two equal concurrent parts, and the screen asks** | Chosen. It asks only where the two worlds differ, and stops no stock. |
 
-The transit row has the entry's id. The first version omitted a delivery with a flagged line, and the model found one whose other line had added up. "Same goods" is an ordinary reversal. "Different goods" is a key-value row, which needs no new operation.
+The transit row has the entry's id. The first version omitted a delivery with a flagged line, and the model found one whose other line had added up. A fresh seed then found a part that repeated a closure, whose digest differed by a line of 0, so the record has its own hashes.
+"Same goods" is an ordinary reversal. "Different goods" is a key-value row, which needs no new operation.
 
 The price is that the row is wrong until a clerk answers. Both goods models again repeat parts that fill a dispatch, and accept a wrong row only if it is flagged or its shipment has been listed.
 The question expires with the delivery's other records, after two periods. Keeping it would leave a row for every true pair of halves, on every device, for good.

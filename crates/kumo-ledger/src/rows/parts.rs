@@ -21,6 +21,8 @@ pub struct Parts {
     /// The ascending [hashes](super::TransitLine::hash_names) of the **unverified** lines. A part of each may repeat
     /// another, and they do not add up to the dispatch yet.
     pub unverified_lines: Vec<u64>,
+    /// A hash of what has arrived in each of the last parts.
+    pub goods_hashes: Vec<u32>,
     /// The last part with the same goods as a concurrent one, until a decision returns goods to transit.
     pub equal_part: Option<EqualPart>,
 }

@@ -15,6 +15,17 @@ use crate::rows::{
     EqualPart, GoodsDigest, LastReceipt, Parts, ReceiptRow, RecountCauses, TransitLine, TransitRow,
 };
 
+/// A new part is compared with this many earlier ones.
+const MAX_GOODS_HASH_COUNT: usize = 64;
+
+/// Returns `None` if nothing has arrived. Unlike a digest, it ignores the lines of 0, which a closure lists and a part omits.
+fn hash_arrived_goods(receipt: &Movement<'_>) -> Option<u32> {
+    let lines = receipt.lines.iter().filter(|line| line.quantity > 0);
+    let hashes =
+        lines.map(|line| crate::rows::hash_instance(&(line.item, line.lot, line.quantity)) as u32);
+    hashes.reduce(u32::wrapping_add)
+}
+
 /// A part or a closure, and the state of its transit row before it.
 pub(crate) struct Part {
     record: Parts,
@@ -154,9 +165,9 @@ impl Part {
         let digests = [compute_digests(receipt)[1], GoodsDigest::COMPLETE];
         let has_known_goods = !receipt.options.is_additional
             && (digests.into_iter()).any(|digest| receipts.digests.contains(digest));
-        self.has_equal_part = has_known_goods
-            && missed_count > 0
-            && receipt.lines.iter().any(|line| line.quantity > 0);
+        self.has_equal_part = missed_count > 0
+            && hash_arrived_goods(receipt)
+                .is_some_and(|hash| has_known_goods || self.record.goods_hashes.contains(&hash));
         // Two clerks have each stated that these goods are the last.
         self.repeats_closure = self.closes && has_known_goods;
         for (state, line) in self.lines.iter_mut().zip(receipt.lines.iter()) {
@@ -268,6 +279,9 @@ impl Executor<'_> {
                 site: site.to_vec(),
             });
         }
+        let hashes = &mut part.record.goods_hashes;
+        hashes.extend(hash_arrived_goods(receipt).filter(|hash| !hashes.contains(hash)));
+        hashes.drain(..hashes.len().saturating_sub(MAX_GOODS_HASH_COUNT));
         part.record.period = self.period;
         part.record.count += 1;
         part.record.is_closed |= part.closes;

@@ -326,6 +326,8 @@ fn check_seeds(seeds: std::ops::Range<u64>) {
 #[test]
 fn parts_and_closures_count_in_any_order() {
     check_seeds(0..300);
+    // A part repeats the goods of a closure that also has a line of 0.
+    check_seeds(7_000_139..7_000_140);
 }
 
 #[test]
