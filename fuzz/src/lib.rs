@@ -38,7 +38,7 @@ use kumo_log::codec::{read_varint, write_varint};
 pub type Check = fn(&[u8]);
 
 /// Each target's name and check.
-pub const TARGETS: [(&str, Check); 30] = [
+pub const TARGETS: [(&str, Check); 31] = [
     ("aged_replica", check_aged_replica),
     ("merged_checkpoints", check_merged_checkpoints),
     ("requests", check_requests),
