@@ -7,6 +7,7 @@ directory and give it a line here. `scripts/check_links.py` checks that.
 ## The merge, overload, admission and links
 
 - [Where the time goes when every camp returns, on 166 machines](merge/where-the-time-goes-0.5.0.md): three runs after the collapse ended, and what limits the merge now
+- [A hub's threads in a large merge](merge/hub-pipeline.md)
 - [Where the time goes in release 0.4.0, on 163 machines](merge/where-the-time-goes-0.4.0.md): one truck, and every camp at once, beside their limits
 - [Why the hubs of release 0.4.0 collapse when all camps return](merge/collapse-0.4.0.md): the causal chain, each prototype's gain, and eight invariants
 - [Finding the collapse in the simulator](merge/overload-simulation.md): costs for computing and sending, and the checkers of the eight invariants
@@ -79,6 +80,7 @@ directory and give it a line here. `scripts/check_links.py` checks that.
 - [Applying confirmed entries](views/views.md)
 - [Rebasing the unconfirmed tail](views/rebase.md)
 - [Loading checkpoints ahead of the view](views/read-ahead.md)
+- [Parallel execution by declared keys](views/parallel-execution.md)
 - [Other paths from a pack to rows](views/view-apply-cost.md)
 - [One view scheduler](views/view-scheduler.md)
 - [A stored snapshot preempts replay](views/snapshot-preemption.md)

@@ -33,3 +33,14 @@ So a node with one core, or one that keeps up, does no more work than before.
 ## Left
 
 In the same replay, the posting index took 13 s, which is twice the view. No function has over a fifth of that: it decodes each entry four times, runs the rules again, and merges its runs.
+That was [replaced by traces](../ledger/execution-traces.md).
+
+## Reading rows ahead
+
+The job now also hashes the entries, interns their keys and reads their rows, from the view as it was when the job started. The worker then writes the changes that it has made
+meanwhile into that table, which takes 3% of its time.
+
+In a return of 4 million operations to 3 hubs, one run each, the view's thread fell from 7.6 to 4.9 CPU seconds, and the loading thread rose from 1.5 to 3.8. The second run also has the traces.
+So it saves no CPU time, but the longest thread takes 1.2 µs per entry instead of 1.9.
+
+A view that keeps up starts few jobs. With 12,000 logs on separate machines, it was 80% busy and loaded four fifths of its rows itself. Its batches were then small, and each read many pages.
