@@ -94,3 +94,13 @@ The view started with 1.35 million rows, and the camps made 280 fresh writes a s
 | A lagging hub reported hundreds of entries as missing. | Its scans were more than 3 s apart, so the merge seemed to have ended. | The merge lasts until a scan sees its end. |
 
 The benchmark had a fault too. 11% of the camps used TCP, and the emulator's socket towards the hub had no limit on its buffer, so their hubs could queue megabytes there.
+
+After those changes, 100 camps on each of three hubs, with 6 million operations, gave a hub a peak RSS of 740 MiB instead of 2,060, and 27 CPU seconds in its bulk pool instead of 57 for 8.4 million.
+That run ended before the camps followed again, when each takes 12 MiB.
+
+## What remains
+
+- A hub's core thread spends 9% on ranking waiting links, and 6% on the signatures of small batches.
+- The leader changed in the first 5 s of every run with 100 camps per hub, while all of them connected and uploaded at once. The cause was not traced.
+- A staged entry uses no credit. With 40 members per camp, small runs that passed as fresh writes put 1.7 million entries on a hub whose window is 786,432.
+- A hub's snapshot build scans the whole view during a merge, which took 2.6 to 4.6 s for 3.8 million rows.
