@@ -95,7 +95,7 @@ The view started with 1.35 million rows, and the camps made 280 fresh writes a s
 
 The benchmark had a fault too. 11% of the camps used TCP, and the emulator's socket towards the hub had no limit on its buffer, so their hubs could queue megabytes there.
 
-After those changes, 100 camps on each of three hubs, with 6 million operations, gave a hub a peak RSS of 740 MiB instead of 2,060, and 27 CPU seconds in its bulk pool instead of 57 for 8.4 million.
+After those changes, 100 camps on each of three hubs, with 6 million operations, gave a hub a peak RSS of 740 MiB during the merge instead of 1,070, and 27 CPU seconds in its bulk pool instead of 57 for 8.4 million.
 That run ended before the camps followed again, when each takes 12 MiB.
 
 ## What remains
