@@ -151,10 +151,8 @@ impl CodedUpload {
     ) -> bool {
         let is_suitable = peers.get(link).is_some_and(|peer| {
             let round_trip = peer.estimate.round_trip().unwrap_or_default();
-            let is_ahead_of_link =
-                self.stream.is_some() && peer.estimate.is_remote() && self.load.is_ahead_of_link();
             peer.kind != LinkKind::Mesh
-                && (peer.estimate.is_slow() || is_ahead_of_link)
+                && peer.estimate.is_slow()
                 && !self
                     .load
                     .is_paused(now, round_trip, peer.estimate.send_rate())

@@ -7,8 +7,6 @@ use crate::replication::link_estimate::MAX_SLOW_RATE;
 /// The link must have waited for the encoder for this long and two round trips, which is about what a wrong
 /// change to plain batches costs.
 const MIN_WAIT: Duration = Duration::from_secs(1);
-/// A link that has waited for the encoder for less than this is the bottleneck.
-const MAX_SHORT_WAIT: Duration = Duration::from_millis(200);
 /// A plain batch is up to this many times as large as a coded one.
 const PLAIN_SIZE_RATIO: f64 = 3.0;
 /// The longest time before coding is tried again.
@@ -39,11 +37,6 @@ impl EncoderLoad {
         if !is_drained {
             *self = Self::default();
         }
-    }
-
-    /// Whether the encoder keeps the link busy, so that plain batches would only be larger.
-    pub fn is_ahead_of_link(&self) -> bool {
-        self.duration < MAX_SHORT_WAIT
     }
 
     /// Whether to send plain batches, which also measure an unknown `send_rate`. The CPU may have been busy
@@ -89,17 +82,6 @@ mod tests {
         ];
         let pauses = rates.map(|rate| measure_pause(&[true, true], rate));
         assert_eq!(pauses, [0, 4, 20, 70, 120]);
-    }
-
-    #[test]
-    fn the_encoder_is_ahead_of_the_link_until_the_queue_stays_empty() {
-        let mut load = EncoderLoad::default();
-        let flags = [(0, true), (1, false), (2, true), (3, true)].map(|(index, is_drained)| {
-            load.record_start(index * SECOND / 8);
-            load.record_finish((index + 1) * SECOND / 8, 100_000, is_drained);
-            load.is_ahead_of_link()
-        });
-        assert_eq!(flags, [true, true, true, false]);
     }
 
     #[test]
