@@ -47,11 +47,14 @@ def create_writer(node):
         assert response.status == 200, content
         return json.loads(content)
 
-    def wait_for_position(position):
-        connection.request("GET", f"/v1/sites?min_confirmed_length={position + 1}", None, headers)
-        connection.getresponse().read()
+    def wait_for_entry(entry_id):
+        # Unlike a read with min_confirmed_length, this ends the hub's gathering of steady writes.
+        connection.request("GET", f"/v1/operations/{entry_id}?wait=confirmed", None, headers)
+        response = connection.getresponse()
+        content = response.read()
+        assert response.status == 200 and json.loads(content)["status"] == "confirmed", content
 
-    return write_value, wait_for_position
+    return write_value, wait_for_entry
 
 
 def run_test(network):
@@ -77,7 +80,7 @@ def run_test(network):
             if time.monotonic() > started_at + 220:
                 raise RuntimeError(f"only {saved_count} writes in 220 s; set TMPDIR to a faster disk")
             if not IS_CONTROL:
-                wait_on_tablet(write_on_hub("?wait=confirmed")["position"])
+                wait_on_tablet(write_on_hub("?wait=confirmed")["id"])
             last_id = write_on_tablet()["id"]
             saved_count += 1
         if TARGETS_HUBS:
@@ -87,7 +90,7 @@ def run_test(network):
             hubs[1].start_process()
         if TARGETS_TRANSFER:
             hubs[0].add_member(PacketNode(network, "other").initialize(hubs[0]), "writer")
-            wait_on_tablet(write_on_hub("?wait=confirmed")["position"])
+            wait_on_tablet(write_on_hub("?wait=confirmed")["id"])
             assert tablet.send_request("GET", "/v1/bundle")[0] == 200
         network.set_links([tablet], hubs)
         poll_until(lambda: hubs[0].send_request("GET", f"/v1/operations/{last_id}")[0] == 200, 30)
