@@ -23,6 +23,7 @@ directory and give it a line here. `scripts/check_links.py` checks that.
 - [A camp gets entries or rows](merge/entries-or-rows.md): no pacing by downlinks, one encoding for all camps, and the last snapshot of a merge
 - [Credit, direct copies, and what counts as an outage](merge/overload.md): what ended the collapse
 - [Bulletins](merge/bulletins.md): a recall and a write's result overtake a camp's download
+- [The end of the truck merge](merge/truck-devices.md): coded and pipelined reconciles, a crew's hidden backlog, and tablets
 - [A node does not show the backlog that it relays](merge/hidden-backlogs.md): a parked truck, hubs that apply each entry once, and fresh writes on the control lane
 - [An upload keeps its progress](merge/short-contacts.md): batches for short contacts, and a change of hub
 - [Fair admission](merge/fair-admission.md): a fresh write overtakes a backlog
