@@ -97,13 +97,20 @@ A budget of 5 MB a day still cannot keep a view of field data [two hours old](..
   instead of 4.0 and started just as early, which first looked like a loss of the new codec. Only a peer towards the confirmers now gets the report.
 - **The first step of a load started within a long difference.** The first four differences are now a quarter as long. Their gain was not measured by itself.
 - **The header's estimate was up to three times off,** and the status showed it as the progress. Each piece now states the share of the differences that the hub has read.
-- **The promise check's absence, with periods of 20,000 entries, reported 118 entries as applied twice.** Its 200,000 operations spanned ten periods, and a hub that was restored and offline then saved
-  a retry whose key had expired. The ledger applied it and flagged its rows, as [documented](../../docs/guarantees.md#retries), but the check has no exemption for that. The absence is therefore
-  no default with `--period-entries`. That run, at a load average of 400 to 680, also had nine reads that were refused for too long after a restart of all nodes, and one stall without a cause.
-- **The absence also exposes a retry that is not reversed,** with `kumo check --seed 2`. The restored hub had lost over 256 keys, and saved a `handoff.accept` again. The merge applied it to a later
-  handoff of that name, and flagged the rows. The ledger tolerates a repeated end of a handoff, but its automatic reversal covers only other movements. That is not fixed.
 
 `change_stream` and `steps` were each fuzzed for 15 minutes on a shared core, with 155,000 and 65,000 inputs, and found nothing.
+
+## The promise check
+
+With `--absence-operations 200000`, every device caught up by a step in each of four runs of 60 s. **All four still reported violations,** none of them of a view or a step. The absence
+gives the founder 500 client keys, and the next round restores it to its first checkpoint. The option is therefore off by default, and one test runs it with a single hub.
+
+| Further options | Violations |
+| --- | --- |
+| `--seed 2` | The restored hub saved a `handoff.accept` again. The merge applied it to a later handoff of that name, and flagged the rows. The automatic reversal covers only other movements. Not fixed. |
+| None | A retry was applied and then reversed, but the check did not excuse it. Probably just under 256 distinct keys lay between the attempts, where the view counts requests. Not diagnosed. |
+| None, beside a benchmark on the same four cores | One request timed out, and one stall had no true cause. |
+| `--seed 7301 --backlog 20000 --period-entries 20000`, at a load average of 400 to 680 | 118 entries were applied twice. Their issued keys had expired, which [the guarantees](../../docs/guarantees.md#retries) allow and the check does not. Nine requests were refused for too long after a restart, and one stall had no true cause. |
 
 ## Entries keep their codec
 

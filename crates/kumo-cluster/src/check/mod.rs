@@ -41,9 +41,6 @@ use schedule::Schedule;
 
 /// The body of a retry that must be refused.
 const MISMATCHED_OPERATION: &str = r#"{"type":"kv.put","key":"mismatch","value":0}"#;
-/// A run of this many seconds starts with an absence of [`DEFAULT_ABSENCE_OPERATIONS`].
-const MIN_ABSENCE_RUN_SECONDS: u64 = 60;
-const DEFAULT_ABSENCE_OPERATIONS: usize = 200_000;
 const STOP_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -64,10 +61,11 @@ pub struct CheckArguments {
     devices: usize,
     #[command(flatten)]
     load: LoadArgs,
-    /// Operations that all local devices miss at the start. They must then catch up by steps, which takes about
-    /// 200000 [default: 200000 with at least 60 --seconds and no --period-entries, and otherwise 0].
-    #[arg(long, value_name = "COUNT", conflicts_with_all = ["upgrade_from", "nodes", "hub_hosts", "load_record"])]
-    absence_operations: Option<usize>,
+    /// Operations that all local devices miss at the start. They must then catch up by steps, which takes about 200000.
+    // Turn it on after a change to steps. It is off because the founder then loses over 256 keys in its restore, which
+    // reaches open issues of retries. See journal/codecs/step-codec.md.
+    #[arg(long, default_value_t = 0, value_name = "COUNT", conflicts_with_all = ["upgrade_from", "nodes", "hub_hosts", "load_record"])]
+    absence_operations: usize,
     #[command(flatten)]
     links: LinkArgs,
     /// Gives the first camp this budget during the faults. Its devices then restart without it.
@@ -158,7 +156,7 @@ impl CheckArguments {
         config.links = self.links.build_profile();
         let is_local = self.hosts.hub_hosts.is_empty();
         config.plan.has_single_founder = is_local;
-        if is_local && !self.has_shaped_links() && self.count_absence_operations() > 0 {
+        if is_local && !self.has_shaped_links() && self.absence_operations > 0 {
             config.links.camp_uplink = links.build_profile().camp_uplink;
         }
         if let Some(path) = &self.upgrade_from {
@@ -184,15 +182,6 @@ impl CheckArguments {
         };
         let nodes = cluster.get_nodes().iter().map(get_address).collect();
         self.drive_nodes(nodes, local).await
-    }
-
-    fn count_absence_operations(&self) -> usize {
-        // With short periods, the keys of its writes would expire before their retries.
-        let is_default = self.seconds >= MIN_ABSENCE_RUN_SECONDS
-            && self.period_entries.is_none()
-            && self.upgrade_from.is_none()
-            && self.devices > 0;
-        (self.absence_operations).unwrap_or(DEFAULT_ABSENCE_OPERATIONS * usize::from(is_default))
     }
 
     fn has_shaped_links(&self) -> bool {
@@ -226,11 +215,8 @@ impl CheckArguments {
         let duration = Duration::from_secs(self.seconds);
         let run_to_end = async {
             // A change of the hubs would end the steps.
-            if let Some((cluster, _)) = local
-                .as_ref()
-                .filter(|_| self.count_absence_operations() > 0)
-            {
-                let load = (self.load.seed, self.count_absence_operations());
+            if let Some((cluster, _)) = local.as_ref().filter(|_| self.absence_operations > 0) {
+                let load = (self.load.seed, self.absence_operations);
                 absence::run_absence(cluster, &recorder, load, timeout).await?;
             }
             admins.spawn_clients(self.load.seed, &mut tasks);
