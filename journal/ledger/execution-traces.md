@@ -31,6 +31,8 @@ repetitions differ by 15%. With `--hash-postings`, the last two give the same ha
 | The replay, with history read by checkpoint, postings sorted by two small dictionaries, a direct encoder, and merges of 16 long runs; timed together | 3.5 |
 | **Traces** | **1.6** |
 
+On 345,000 entries of field data, traces took 1.3 µs and the replay 3.2, again with the same postings. The goods model compares the two in a fifth of its seeds, and passed 6,000 further ones.
+
 Tracing adds about 0.1 µs to the view, by its profile. In a return of 50 camps to 3 hubs, a follower's index fell from 13.6 to 8.8 CPU seconds, but the second run was profiled with call stacks.
 
 ## What is left

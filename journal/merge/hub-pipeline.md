@@ -31,6 +31,14 @@ The bulk pool is omitted. Without the network, the sum fell from 9.2 to 7.2 µs,
 | Fewer allocations in packs and snapshot chunks | Not measured. They were 20% of the jobs' profile, and 7% of the compute pool's. |
 | [Parallel execution](../views/parallel-execution.md) | A loss |
 
+## Sustained writes gained nothing
+
+`kumo bench throughput --confirmers 3 --devices 2 --operations 1000000 --items 500` on five cores, one run each, cost a hub 8.43 µs per operation before and 8.38 after, in the `fast` profile.
+The index and the reconciler fell only from 2.8 to 2.3 µs, the loading thread was nearly idle, and the core thread rose from 0.85 to 1.1.
+
+Probably those hubs execute most entries in the tail, before they are confirmed. Such entries are traced only if none needs a record, so the index would replay them. That was not profiled.
+The overlay would have to keep a record with each entry.
+
 ## What stands in the way
 
 No stage has over a tenth of the total. A hub decodes each entry from a batch, encodes it into the checkpoint's pack, and decodes that pack once for the view and once for the index.
