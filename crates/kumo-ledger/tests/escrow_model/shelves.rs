@@ -31,8 +31,8 @@ pub struct Shelves {
     missing_goods: Vec<MissingGoods>,
     /// The entry and the row of each count.
     counts: Vec<(usize, usize)>,
-    /// The entry and the row of each outflow.
-    outflows: Vec<(usize, usize)>,
+    /// The entry, the row and the quantity of each outflow.
+    outflows: Vec<(usize, usize, u64)>,
     /// Each node's accepted outflows by row, and the view that they were computed for.
     cache: [Option<(Rc<State>, Vec<Outflows>)>; NODE_COUNT],
 }
@@ -114,7 +114,7 @@ impl Shelves {
 
     pub fn record_outflow(&mut self, index: usize, row: usize, quantity: u64) {
         self.quantities[row] = self.quantities[row].saturating_sub(quantity);
-        self.outflows.push((index, row));
+        self.outflows.push((index, row, quantity));
     }
 
     pub fn record_count(&mut self, index: usize, row: usize) {
@@ -154,6 +154,7 @@ impl Shelves {
     }
 
     /// Forgets the missing goods whose record every one of `members` has, with all entries that were written without it.
+    /// After a count, those remain that an outflow without that count has taken, if no member has that outflow.
     fn forget_known_events(&mut self, fleet: &Fleet, members: &[usize]) {
         let disks = Vec::from_iter(members.iter().map(|&node| &fleet.disks[node]));
         let checkpoint_count = disks
@@ -176,23 +177,42 @@ impl Shelves {
                     .iter()
                     .all(|&index| follows_entry(index, record))
         };
-        self.missing_goods.retain(|goods| {
-            let is_counted = |first_index: usize| {
-                (self.counts.iter()).any(|&(index, row)| {
+        self.missing_goods.retain_mut(|goods| {
+            let find_count = |first_index: usize| {
+                (self.counts.iter()).rfind(|&&(index, row)| {
                     row == goods.row && index >= first_index && is_known(index)
                 })
             };
+            let is_counted = |first_index: usize| find_count(first_index).is_some();
             // Only a count can replace an outflow that is destroyed, or that only a former member has.
             let is_recorded = goods.record.is_some_and(|record| {
                 is_known(record)
-                    && (self.outflows.iter()).all(|&(index, row)| {
+                    && (self.outflows.iter()).all(|&(index, row, _)| {
                         row != goods.row
                             || confirmed.contains(&index)
                             || follows_entry(index, record)
                             || is_counted(index)
                     })
             });
-            !is_counted(goods.first_index) && !is_recorded
+            if let Some(&(count, _)) = find_count(goods.first_index) {
+                // Its writer must have lacked every count that shows the goods to be missing.
+                let has_count = |outflow: usize| {
+                    (self.counts.iter()).any(|&(index, row)| {
+                        row == goods.row
+                            && index >= goods.first_index
+                            && follows_entry(outflow, index)
+                    })
+                };
+                let lost_outflows = self.outflows.iter().filter(|&&(index, row, _)| {
+                    row == goods.row
+                        && index > count
+                        && !confirmed.contains(&index)
+                        && !has_count(index)
+                });
+                let lost_quantity = lost_outflows.map(|(.., quantity)| quantity).sum();
+                goods.quantity = goods.quantity.min(lost_quantity);
+            }
+            goods.quantity > 0 && !is_recorded
         });
     }
 
