@@ -56,7 +56,7 @@ may lack it. The rules now store the least checkpoint count of a row's unreserve
 
 ## Stock that a protection's admin had not seen
 
-The planner read up to 100,000 entries, and gave up in any database older than two periods. The rules now count each site's new rows, and record an inflow whose writer
+The planner read up to 100,000 entries, and gave up in any database older than two periods. The rules now record each site's new rows, and record an inflow whose writer
 lacked the protection. That makes the site wait for visitors too, and also after its first division.
 
 - An acknowledgement shows that a writer had the protection, but a receipt can precede it by a second. Such an entry records the protection's stamp instead.
@@ -89,12 +89,15 @@ It now has wipes, a second raise during the work, interrupted demands, and prote
 | 3032605 | A return increased the unreserved stock only after a merge, and was probably taken for an inflow without the protection. | Any entry records the unacknowledged protections of its rows. |
 | 3054219 | A count's deficit absorbed the unreserved stock that a restored owner had issued, so its row got no flag. | The age of that stock remains until the owner's own entry leaves none. |
 
-Three runs of 100,000 fresh seeds had 2, 3 and 2 failures, so none was clean. The last, from seed 4,000,000 on, leaves these open:
+Three runs of 100,000 fresh seeds had 2, 3 and 2 failures. The last, from seed 4,000,000 on, had these:
 
-- **4000782.** A receipt records 6 units too many, and a count corrects it. The owner lacks that count, issues 6 and is removed before it uploads that. Another holder can then
-  take 1 unit of an empty shelf. No grant of a holder is involved. It reads as the documented exception for goods that were never delivered, which the model
-  stops excusing once every member has the count. I did not widen that excuse.
-- **4005296.** A recount request for a demoted member follows the final count, so the row needs a second one. Its cause is not traced.
+- **4000782, an error of the model.** A receipt records 6 units too many, and a count corrects it. The owner lacks that count, issues 6 and is removed before it uploads that.
+  Another holder can then take 1 unit of an empty shelf. That is release 0.4.0's exception for goods that were never delivered: the holder cannot deduct a deficit that it has not received.
+  The model excused it while the owner was a member, and after an amendment, but not after a count and a removal. The holder's entries can be the same in all of those histories.
+  Only a wait for every other holder after each count would prevent it. The excuse now remains after a count, up to the quantity of the lost outflows that lacked that count.
+- **4005296, an error of rules 7.** I had blamed a late recount request. The rules counted a site's new rows, and the planner compared that with its present rows.
+  A row that was collected and started again counted twice, so the final count made the site wait for a demoted member. A collected new row could also
+  balance an unseen old one, and end a wait too early, which no seed had shown. The rules now record each new row, until the site's first division.
 
 In 1,500 seeds, the model notices a missing flag of old unreserved stock (1 seed) and a missing record of an early inflow (2). It notices none of the first three
 rules for grants above, so unit tests cover those.

@@ -7,7 +7,7 @@ use kumo_log::field::write_integer;
 use kumo_view::{Rows, ViewError};
 
 use super::{Planner, list_stock_sites, scan_prefix};
-use crate::rows::{EarlyStockRow, ProtectionRow, Table, decode_record};
+use crate::rows::{EarlyStockRow, ProtectionRow, Table, decode_key, decode_record};
 use crate::tag;
 
 /// Views collect empty rows from this period on.
@@ -101,6 +101,26 @@ impl Planner<'_> {
         protection.is_stored_in((self.rows).get_confirmed(&Table::Protection.encode_key(&[item]))?)
     }
 
+    /// Whether `site` has a stock row of `item` that has not started under `protection`.
+    fn has_earlier_row(
+        &self,
+        site: &[u8],
+        item: &[u8],
+        protection: &ProtectionRow,
+    ) -> Result<bool, ViewError> {
+        let mut has_earlier_row = false;
+        let prefix = Table::Stock.encode_key(&[site, item, b""]);
+        scan_prefix(self.rows, &prefix, |key, _| {
+            let [_, _, lot] = decode_key(key)?;
+            let key = Table::EarlyStock.encode_key(&[item, site, lot.as_bytes()]);
+            let value = self.rows.get(&key)?;
+            let stamp = value.as_deref().map(decode_record).transpose()?;
+            has_earlier_row |= stamp != Some(protection.stamp);
+            Ok(())
+        })?;
+        Ok(has_earlier_row)
+    }
+
     /// Selects the members that may know stock of `item` at `site` without its pending `protection`.
     pub(super) fn select_awaited_members(
         &self,
@@ -111,7 +131,7 @@ impl Planner<'_> {
         let row = self.read_early_stock(site, item, protection)?;
         let has_early_stock = row.has_early_inflow
             || self.has_seen_stock(site, item, protection)?
-            || count_stock_rows(self.rows, site, item)? != row.new_row_count;
+            || self.has_earlier_row(site, item, protection)?;
         // A raise from earlier rules drops empty rows too.
         let may_have_collected_row =
             protection.period >= FIRST_COLLECTING_PERIOD || self.periods.rules_start() > 0;

@@ -102,7 +102,8 @@ pub enum Table {
     /// By site, item and lot: the least checkpoint count of the entries that gave the protected row its unreserved stock.
     /// It remains until an entry of the owner leaves none.
     UnreservedSince = b'Y',
-    /// By item and site: an [`EarlyStockRow`].
+    /// By item and site: an [`EarlyStockRow`]. By item, site and lot: the stamp of the protection under which that stock
+    /// row has started, before the site's first division. Any other row precedes the protection.
     EarlyStock = b'Z',
     /// By the name of a shipment or handoff: a [`TransitRow`].
     Transit = b'h',

@@ -110,8 +110,6 @@ impl ProtectionRow {
 pub struct EarlyStockRow {
     /// The [stamp](ProtectionRow::stamp) of the protection.
     pub stamp: u64,
-    /// The stock rows that have started under it, until the site's first division. Any other row precedes it.
-    pub new_row_count: u64,
     /// Whether such a writer has added stock since.
     pub has_early_inflow: bool,
 }

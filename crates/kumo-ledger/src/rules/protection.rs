@@ -269,10 +269,13 @@ impl Executor<'_> {
         let is_new = old_row.balance == 0
             && old_row.reports == Counter::default()
             && self.find_pending_protection(key).is_some();
-        if is_early || is_new {
+        if is_new {
+            let slot = self.resolve_row(Table::EarlyStock, &[key.item, key.site, key.lot]);
+            self.write_record(slot, stamp);
+        }
+        if is_early {
             let (slot, mut row) = self.find_early_stock(key, stamp);
-            row.new_row_count += u64::from(is_new);
-            row.has_early_inflow |= is_early;
+            row.has_early_inflow = true;
             self.write_record(slot, row);
         }
     }

@@ -44,7 +44,7 @@ fn each_unit_has_one_spender_and_every_unit_can_be_issued() {
 #[test]
 fn regression_seeds_spend_no_unit_twice() {
     for seed in [
-        1_003_255, 2_027_020, 2_075_440, 3_022_947, 3_032_605, 3_054_219,
+        1_003_255, 2_027_020, 2_075_440, 3_022_947, 3_032_605, 3_054_219, 4_000_782, 4_005_296,
     ] {
         History::new(seed, RULES_VERSION).run().unwrap();
     }

@@ -525,6 +525,49 @@ fn protection_waits_for_a_visitor_whose_stock_its_writer_had_not_seen() {
     }
 }
 
+/// Returns a view in which `visitor` lacks the protection, and `north` has had no division. It has the receipt of
+/// `unseen_quantity` by `visitor`, and an empty row of the lot `new` that started under the protection two periods ago.
+fn build_site_with_collected_row(unseen_quantity: Option<u64>) -> View {
+    let mut view = View::new();
+    view.join_device("ana", 1, Some("north"));
+    view.enrol_device("visitor", 2);
+    let protection = view.write_offline("admin", build_protection(true));
+    if let Some(quantity) = unseen_quantity {
+        view.write(
+            "visitor",
+            build_stock("receive", json!({"quantity": quantity})),
+        );
+    }
+    assert_eq!(view.merge(&protection), APPLIED);
+    view.write(
+        "admin",
+        build_stock("count", json!({"counted": 0, "lot": "new"})),
+    );
+    view.start_periods(2);
+    assert_eq!(
+        view.get_value(Table::Stock, &["north", "rice", "new"]),
+        None
+    );
+    view
+}
+
+#[test]
+fn collected_row_does_not_hide_stock_that_precedes_the_protection() {
+    let mut view = build_site_with_collected_row(Some(100));
+    view.run_planners(&["ana", "admin"]);
+    let message = view.assert_refused("ana", build_issue(1), "not_owner");
+    assert!(message.contains("`visitor`"), "{message}");
+}
+
+#[test]
+fn row_that_starts_twice_under_the_protection_waits_for_no_visitor() {
+    let mut view = build_site_with_collected_row(None);
+    let fields = json!({"quantity": 10, "lot": "new"});
+    view.write("admin", build_stock("receive", fields.clone()));
+    view.run_planners(&["ana", "admin"]);
+    view.write("ana", build_stock("issue", fields));
+}
+
 #[test]
 fn receipt_without_the_protection_restarts_the_wait_of_its_site() {
     for is_division_first in [true, false] {
