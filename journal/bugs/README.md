@@ -330,6 +330,7 @@
 - [merges-2: a merge stopped at a role change](merges-2.md)
 - [merges-3: a removed hub passed the membership proof just after a partition](merges-3.md)
 - [merges-4: a gateway's JSON with `id` and `status` counted as success](merges-4.md)
+- [A retry counted twice across the raise to rules 6](narrow-retries.md)
 - [network-1: valid writes put nodes into a crash loop](network-1.md)
 - [network-2: a revoked invitation enrols its holder](network-2.md)
 - [network-3: Two nodes that exchanged their addresses never linked](network-3.md)

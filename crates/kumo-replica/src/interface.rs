@@ -282,7 +282,7 @@ pub enum Request {
     ServeQuery(Option<Bytes>),
 }
 
-/// A write of which a reload of idempotency keys has found another attempt, with the same key and body.
+/// A write of which a reload of idempotency keys has found another attempt, with the same [tag](kumo_view::ClientTag::tag).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct RepeatedWrite {
     /// The first entry of each attempt, in ascending order. Either may have only the first of the operations.

@@ -74,7 +74,7 @@ pub use reconciler::{
     ConfirmedHistory, HistoryThreads, HubClocks, MIN_BACKLOG_ENTRIES, Reconciler,
 };
 pub use requests::{
-    Fingerprint, REQUEST_WINDOW_LENGTH, SupersededKey, UNTAGGED_COUNT_OFFSET, WideTag,
+    ClientTag, Fingerprint, REQUEST_WINDOW_LENGTH, SupersededKey, UNTAGGED_COUNT_OFFSET, WideTag,
     encode_late_use, is_counted_request, lookup as request_lookup,
 };
 pub use revocation::{ReportedOutcomes, Revocation};

@@ -1,6 +1,7 @@
 //! Retries on a node that has lost its records of idempotency keys.
 
 mod issued_keys;
+mod narrow_reversals;
 mod reversals;
 
 use std::time::Duration;

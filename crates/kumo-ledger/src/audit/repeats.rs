@@ -5,15 +5,16 @@ use std::ops::Range;
 
 use kumo_log::{EntryId, Payload, Request};
 use kumo_view::{
-    Conflict, Fingerprint, HistoryItem, RepeatPage, Rows, SearchContext, ViewError, ViewReader,
-    WideTag,
+    ClientTag, Conflict, HistoryItem, Reason, RepeatPage, Rows, SearchContext, ViewError,
+    ViewReader,
 };
 use serde::{Deserialize, Serialize};
 
 use super::scan::{get_operation, list_steps, load_entry, visit_history};
 use super::service::decode_message;
 use crate::operation::{Action, DecisionKind, Target, visit_operations};
-use crate::rows::DecisionRow;
+use crate::retries::remove_recorded_fields;
+use crate::rows::{DecisionRow, RecountCauses, StockRow, Table};
 
 /// The most operations of each attempt that one search reads.
 const MAX_OPERATION_COUNT: u64 = 256;
@@ -72,15 +73,21 @@ impl RepeatSearch {
             if requests.contains(&Some(Request::Duplicate)) {
                 continue;
             }
-            let [first_tag, repeat_tag] = requests.map(|request| find_tag(request?, index));
-            if first_tag.is_none() || first_tag != repeat_tag {
-                next_index = None;
-                break;
-            }
+            let tags = requests
+                .map(|request| ClientTag::from_request(request?).filter(|tag| tag.index == index));
+            let tags = match tags {
+                [Some(left), Some(right)] if left.matches_tag(&right) => [left, right],
+                _ => {
+                    next_index = None;
+                    break;
+                }
+            };
+            let is_narrow = tags.iter().any(|tag| tag.wide_tag.is_none());
             let [first, repeat] = &items;
             if is_counted(first, reader)?
                 && is_counted(repeat, reader)?
                 && has_only_movements(repeat)
+                && (!is_narrow || is_narrow_retry(&items, tags, reader)?)
             {
                 let [period, current_period] =
                     [repeat.checkpoint_index, reader.chain().checkpoint_count()]
@@ -119,10 +126,45 @@ pub(super) fn build_page(
     })
 }
 
-/// Returns the wide tag of `request`, if that is the request of the operation at `index` of its write.
-fn find_tag(request: Request, index: u64) -> Option<WideTag> {
-    let (_, request_index) = Fingerprint::from_operation(&crate::Ledger, request, &[])?;
-    WideTag::from_request(request).filter(|_| request_index == index)
+/// Whether the later of `items` is a retry of the other, if their `tags` share only 32 bits. Two of a member's keys can
+/// collide in those, so the operations must be equal, and the later one's writer must have lost keys.
+fn is_narrow_retry(
+    items: &[HistoryItem; 2],
+    [first_tag, repeat_tag]: [ClientTag; 2],
+    reader: &ViewReader,
+) -> Result<bool, ViewError> {
+    let operations = (items.each_ref()).map(|item| get_operation(item).unwrap_or_default());
+    let [first_fields, repeat_fields] = operations.map(|bytes| {
+        let mut fields = serde_json::from_str(crate::format_operation(bytes).get()).ok()?;
+        remove_recorded_fields(&mut fields);
+        Some(fields)
+    });
+    // The view lists a match with a request that it remembers as a conflict, which a clerk decides.
+    if first_fields.is_none()
+        || first_fields != repeat_fields
+        || items[1].outcome.reason() == Some(Reason::RETRY_UNDECIDABLE)
+    {
+        return Ok(false);
+    }
+    Ok(repeat_tag.shows_lost_keys(&first_tag) || has_retry_flag(operations[1], reader)?)
+}
+
+/// Whether a stock row of the entry `bytes` is flagged for a possible retry. A count ends that flag, and corrects the row.
+fn has_retry_flag(bytes: &[u8], reader: &ViewReader) -> Result<bool, ViewError> {
+    for operation in Target::from_entry(bytes).operations {
+        let Action::Move(movement) = &operation.action else {
+            continue;
+        };
+        for posting in movement.postings() {
+            let value = reader.get(&Table::Stock.encode_key(&posting.key.names()))?;
+            if let Some(row) = value.as_deref().map(StockRow::decode).transpose()?
+                && row.recount_causes().contains(RecountCauses::POSSIBLE_RETRY)
+            {
+                return Ok(true);
+            }
+        }
+    }
+    Ok(false)
 }
 
 /// Whether `item` is applied, or is or was a conflict.

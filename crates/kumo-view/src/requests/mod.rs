@@ -1,5 +1,6 @@
 //! Recognizes the retry of a keyed operation, in every application. `docs/formats/view.md` describes the rows.
 
+mod client_tag;
 mod issued;
 pub mod lookup;
 mod ranges;
@@ -10,6 +11,7 @@ mod wide;
 
 use kumo_log::{LogId, PublicKey, Request, codec};
 
+pub use self::client_tag::ClientTag;
 pub use self::superseding::{SupersededKey, encode_late_use};
 pub use self::tagged::{REQUEST_WINDOW_LENGTH, UNTAGGED_COUNT_OFFSET};
 pub use self::wide::WideTag;
@@ -37,6 +39,11 @@ impl Fingerprint {
     /// The part of `wide` that identifies its body.
     pub fn from_body(wide: WideTag) -> Self {
         Self(wide.tag.to_le_bytes(), [wide.key_hash[0], wide.key_hash[1]])
+    }
+
+    /// The [`ClientTag::tag`] of its write, unless it is [of a key](Self::from_key).
+    pub fn get_tag(self) -> u32 {
+        u32::from_le_bytes(self.0)
     }
 
     /// Returns each fingerprint that an operation with the short `tag` can have. There are 32,768.

@@ -58,6 +58,11 @@ impl WideTag {
     }
 }
 
+/// Returns the low bits of the count in the `observed_count` field of a wide request, unless its writer had unknown logs.
+pub(super) fn decode_observed_count(observed_count: u64) -> Option<u64> {
+    (observed_count & UNTAGGED_FLAG == 0).then_some((observed_count >> 32) % (1 << COUNT_BITS))
+}
+
 /// Returns the difference between `request_count` and the count in the `observed_count` field of a wide request.
 pub(super) fn count_missed_requests(request_count: u64, observed_count: u64) -> u64 {
     if observed_count & UNTAGGED_FLAG != 0 {

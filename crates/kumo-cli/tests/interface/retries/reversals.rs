@@ -2,7 +2,7 @@
 
 use super::*;
 
-fn count_reversals(node: &TestNode, first_position: u64) -> usize {
+pub(super) fn count_reversals(node: &TestNode, first_position: u64) -> usize {
     let items = node.get_items(&format!("/v1/history?from={first_position}&limit=10000"));
     let items = items.as_array().unwrap().iter();
     items
@@ -10,14 +10,22 @@ fn count_reversals(node: &TestNode, first_position: u64) -> usize {
         .count()
 }
 
-/// Makes the views forget the keys of `device`, stops `hub`, and wipes `device`. Returns the relay from which it has
-/// caught up, and the length of the order.
-fn wipe_device_without_hub(hub: &mut TestNode, device: &mut TestNode) -> (TestNode, u64) {
+/// Makes the views forget the keys of `device`.
+pub(super) fn displace_keys(device: &TestNode) {
     // A row of fingerprints drops its old ones only at a later request in that row.
     for index in 0..600 {
         let operation = json!({"type": "kv.put", "key": "key", "value": index});
         post_with_key(device, &format!("later-{index}"), &operation).expect_ok();
     }
+}
+
+/// Makes the views forget the keys of `device`, stops `hub`, and wipes `device`. Returns the relay from which it has
+/// caught up, and the length of the order.
+pub(super) fn wipe_device_without_hub(
+    hub: &mut TestNode,
+    device: &mut TestNode,
+) -> (TestNode, u64) {
+    displace_keys(device);
     device.wait_for_same_view(hub);
     assert!(device.terminate());
     hub.write_until_snapshot();
@@ -100,10 +108,7 @@ fn a_retry_that_no_view_recognizes_is_reversed_after_the_reload_of_keys() {
 
 /// Makes the views forget the keys of `device`, and wipes it while it reaches only the returned relay.
 fn wipe_behind_relay(hub: &mut TestNode, device: &mut TestNode) -> TestNode {
-    for index in 0..600 {
-        let operation = json!({"type": "kv.put", "key": "key", "value": index});
-        post_with_key(device, &format!("later-{index}"), &operation).expect_ok();
-    }
+    displace_keys(device);
     device.wait_for_same_view(hub);
     assert!(device.terminate());
     hub.write_until_snapshot();

@@ -253,6 +253,6 @@ pub(crate) fn has_reloaded_short_tag(
             .any(|fingerprint| !records::list_reloaded_attempts(storage, fingerprint).is_empty())
 }
 
-fn compute_narrow_tag(request_hash: &Hash) -> u32 {
+pub(super) fn compute_narrow_tag(request_hash: &Hash) -> u32 {
     u32::from_le_bytes(std::array::from_fn(|index| request_hash.0[index]))
 }

@@ -239,28 +239,6 @@ pub(super) fn iter_client_writes(
     })
 }
 
-/// The first entries of each two reloaded attempts with one wide tag.
-pub(super) fn list_reloaded_pairs(storage: &Storage) -> Vec<[EntryId; 2]> {
-    let mut records = RecordKind::Idempotency.read_all::<IdempotencyRecord>(storage);
-    let prefix_length = 1 + RELOADED_HASH_BYTES;
-    // A narrow tag has no body.
-    records.retain(|(key, record)| {
-        record.body != Hash::default()
-            && key.get(prefix_length..) == Some(&codec::encode(&record.first)[..])
-    });
-    let mut pairs = Vec::new();
-    for uses in records.chunk_by(|left, right| left.0[..prefix_length] == right.0[..prefix_length])
-    {
-        for (index, (_, record)) in uses.iter().enumerate() {
-            let attempts = uses[..index]
-                .iter()
-                .filter(|(_, other)| other.body == record.body);
-            pairs.extend(attempts.map(|(_, other)| [other.first, record.first]));
-        }
-    }
-    pairs
-}
-
 /// The first entry of each reloaded attempt with `fingerprint`.
 pub(super) fn list_reloaded_attempts(storage: &Storage, fingerprint: Fingerprint) -> Vec<EntryId> {
     let prefix = build_reloaded_prefix(fingerprint);

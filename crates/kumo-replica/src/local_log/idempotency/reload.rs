@@ -12,7 +12,7 @@ use kumo_view::{
 
 use super::{
     records::{self, IdempotencyRecords},
-    repeats::record_repeated_writes,
+    repeats::ReloadedTags,
     untagged,
 };
 use crate::{
@@ -74,6 +74,7 @@ struct Scan {
     history_gap: Option<std::ops::Range<u64>>,
     /// When to read that page again if there is no gap. It is `None` while a job does.
     reread_at: Option<Duration>,
+    tags: ReloadedTags,
 }
 
 /// A page that a job has read, unless that failed.
@@ -218,6 +219,7 @@ impl KeyReload {
             attempt_count: 0,
             history_gap: None,
             reread_at: None,
+            tags: ReloadedTags::default(),
         });
         context.env.start_job(move || {
             let page = scan_tail(&view, member).ok();
@@ -293,11 +295,14 @@ impl KeyReload {
         (scan.request.end_index, scan.request_at) = (page.next_end_index, None);
         scan.attempt_count = 0;
         let is_finished = scan.remaining_count == 0 || page.next_end_index == 0;
+        scan.tags.add_page(&page);
         let mut result = records.store_reloaded_writes(context, page, Default::default());
         if is_finished {
             let reloaded = (scan.unknown_count, &scan.unknown_ends[..]);
             result = result
-                .and_then(|()| record_repeated_writes(&mut context.storage, context.env.key()))
+                .and_then(|()| {
+                    (scan.tags).record_repeated_writes(&mut context.storage, context.env.key())
+                })
                 .and_then(|()| {
                     records.store_reloaded_writes(context, TagPage::default(), reloaded)
                 });
