@@ -23,10 +23,15 @@ The node summed the losses that each operation states. But the rules also derive
 A script then sent 5,400 random receipts, closures, reversals, amendments and batches for 600 shipments, as a clerk with the limit 0. It counted the accepted
 requests that increased `/v1/losses`: 29 before the fix, and 0 after it. With the trial, a receipt of 1,000 lines took 0.03 s in a development build.
 
+Two concurrent requests were each measured on the view before the other, so a closure beside the reversal of its part lost the whole shipment in 30 of 30 tries.
+A node now checks and saves one request of its clerks at a time. Two offline devices can still divide such a pair between them, since neither knows the other's write.
+
 These needed a supervisor or were refused, as they should: stale and backdated counts, and protected stock with `completed`, `occurred_at`, `precheck=false` or a reservation.
 The owner's token had no limit after an upgrade from 0.4.0. An issue with the `reason` "damaged" needs no supervisor, because it is an issue.
 
 ## Other findings
+
+All are fixed.
 
 - `kumo enrol` with the manual's own file started the site catalogue, and a depot with stock then refused every delivery as `unknown_site`.
 - An export to a directory that 0.4.0 had begun said that only members can decrypt it, although its earlier files had the whole history in clear.
@@ -43,6 +48,8 @@ The owner's token had no limit after an upgrade from 0.4.0. An issue with the `r
 | Forecast and orders | Four items with an expiring lot, a held lot, goods in transit and an order that the supplier fills in part, against a calculation by hand |
 | `kumo health` | Two hubs of 0.4.0, a paused hub and a killed device |
 | Returns | Three runs with 3 hubs, 4 devices, periods of 100,000 entries, and downlinks of 120 or 1,000 kbit/s. Each node was upgraded from 0.4.0 during a return of 250,000 entries. A second return by steps had 8 or 12 kills and pauses. Every node's stock then equalled the script's own sums. |
-| The rollout guide | Its commands, with another loopback address |
+| A lagging hub | Two of five hubs were cut off with four camps for 600,000 entries. After the heal, one was killed and the other ran a tenth of the time. Both told their camps that they lagged, and all stock was right, also on a hub and a device of 0.4.0. |
+| An aged database | With periods of 50,000 entries, a pruned device measured a write-off from its hub's copy of the entry. Once wiped, it restored the backup and took over. |
+| The guides | The rollout's commands, with another loopback address, and the first application as a new crate without a lock file |
 
-Nothing here drove a browser, and no run made a camp leave a lagging hub.
+No new case drove a browser, so typed numbers in French and Arabic were only reviewed in the code.

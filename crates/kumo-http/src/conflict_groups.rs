@@ -318,6 +318,7 @@ async fn close_group(
         if writes.is_empty() {
             supervision.record_result(&result).await;
         }
+        supervision.release_permit();
         if let (Err(lookup), Some(refusal)) = (&result, refusal)
             && is_unsaved_key(lookup)
         {

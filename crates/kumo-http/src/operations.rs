@@ -400,6 +400,7 @@ pub async fn post_operations(
     }
     let result = state.node.write_operations(operations, options).await;
     supervision.record_result(&result).await;
+    supervision.release_permit();
     let saved = match (result, refusal) {
         (Ok(saved), _) => saved,
         (Err(error), Some(refusal)) if crate::error_codes::is_unsaved_key(&error) => {

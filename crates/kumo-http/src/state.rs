@@ -31,6 +31,8 @@ pub struct Shared {
     file_permits: Arc<Semaphore>,
     /// One permit, since a forecast has every stock row in memory.
     forecast_permits: Arc<Semaphore>,
+    /// One permit, since a clerk's write-off is measured on a view that must have the other writes of clerks.
+    clerk_permits: Arc<Semaphore>,
     pub bodies: BodyBudget,
     pub responses: ResponseBudget,
     pub open_work: OpenWorkCache,
@@ -59,6 +61,12 @@ impl ApiState {
         permit.await.expect("the semaphore is never closed")
     }
 
+    /// Waits until no other write of a clerk is being checked or saved.
+    pub async fn acquire_clerk_permit(&self) -> tokio::sync::OwnedSemaphorePermit {
+        let permit = self.clerk_permits.clone().acquire_owned();
+        permit.await.expect("the semaphore is never closed")
+    }
+
     pub fn new(node: Node, token: String) -> Self {
         let directory = node.data_path().with_file_name(".");
         Self(Arc::new(Shared {
@@ -72,6 +80,7 @@ impl ApiState {
             request_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_REQUESTS)),
             file_permits: Arc::new(Semaphore::new(1)),
             forecast_permits: Arc::new(Semaphore::new(1)),
+            clerk_permits: Arc::new(Semaphore::new(1)),
             bodies: BodyBudget::default(),
             responses: ResponseBudget::default(),
             open_work: OpenWorkCache::default(),

@@ -15,6 +15,7 @@ use kumo_ledger::{MAX_NAME_BYTES, MAX_QUANTITY};
 use kumo_node::{NodeError, SavedEntries};
 use serde::{Deserialize, Serialize};
 use serde_json::value::{RawValue, to_raw_value};
+use tokio::sync::OwnedSemaphorePermit;
 use utoipa::ToSchema;
 
 use self::allowance::Charge;
@@ -64,6 +65,8 @@ pub struct Supervision {
     approval: Option<(String, String)>,
     /// What the last check has taken from the clerk's allowance.
     charge: Option<Charge>,
+    /// Held from a check until its entries are saved.
+    permit: Option<OwnedSemaphorePermit>,
 }
 
 impl Supervision {
@@ -91,6 +94,7 @@ impl Supervision {
             account,
             approval,
             charge: None,
+            permit: None,
         })
     }
 
@@ -106,6 +110,8 @@ impl Supervision {
         if self.account.scope != Scope::Clerk {
             return Ok(());
         }
+        self.release_permit();
+        self.permit = Some(self.state.acquire_clerk_permit().await);
         let assessment = assess_entries(&self.state.node, entries.clone(), has_precheck).await?;
         if assessment.entry_indexes.is_empty() {
             return Ok(());
@@ -169,6 +175,11 @@ impl Supervision {
             .await?;
         self.charge = Some(charge);
         Ok(())
+    }
+
+    /// Lets the next request of a clerk be checked.
+    pub fn release_permit(&mut self) {
+        self.permit = None;
     }
 
     /// Returns the charge of the checked entries to the allowance, if `result` proves that this request saved none.

@@ -372,6 +372,34 @@ fn a_loss_that_the_rules_derive_needs_a_supervisor() {
 }
 
 #[test]
+fn concurrent_requests_write_off_no_more_than_the_limit() {
+    let node = TestNode::start_founder();
+    add_accounts(&node);
+    let clerk = Session::open(&node, "amina");
+    // Either order is safe by itself: the count then needs a supervisor, or precedes the move.
+    for index in 0..10 {
+        let item = &format!("item-{index}");
+        write_entry(&node, build_receive("north", item, 500));
+        let movement = json!({"type": "stock.move", "from": "north", "to": "south", "item": item, "quantity": 500});
+        let barrier = std::sync::Barrier::new(2);
+        std::thread::scope(|scope| {
+            for operation in [movement, build_count("south", item, 0)] {
+                let request = (node.build_anonymous_request(Method::POST, OPERATIONS))
+                    .bearer_auth(&clerk.token)
+                    .json(&add_fields(operation, json!({"operator": "amina"})));
+                let barrier = &barrier;
+                scope.spawn(move || {
+                    barrier.wait();
+                    send_request(request)
+                });
+            }
+        });
+        let rows = node.get_items(&format!("/v1/stock?site=south&item={item}"));
+        assert_eq!(rows[0]["quantity"], 500, "{item}");
+    }
+}
+
+#[test]
 fn routine_work_needs_no_supervisor() {
     let node = TestNode::start_founder();
     add_accounts(&node);
