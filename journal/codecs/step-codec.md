@@ -88,6 +88,10 @@ A step with the share `f` of the operations thus takes about 5.68 × `f`^0.835 M
 **That is what stands in the way of 40 s.** The hubs must finish within 30 s even if installing the last step took no time, and no schedule gains another second.
 Each 1% of the bytes is worth about 0.25 s. The first step now starts at once, and the interval is a tenth of the remaining time.
 
+**A later run on separate machines was slower than that model.** With 1,200 devices, the hubs had merged after 34 s, half of the devices after 47.8 s and the last after 56.8 s. A camp's link was full
+from about 4 s on, and carried 10.1 MB, where the model has about 8.5. The inputs here have a quarter as many writers, and so fewer open tasks and logs, and the model omits the first checkpoints
+and the bulletins. The difference was not divided among those.
+
 A budget of 5 MB a day still cannot keep a view of field data [two hours old](../merge/budget.md#the-age-of-the-view-at-5-mb-a-day). That needs half the bytes, and the codec gained a tenth.
 
 ## What went wrong
