@@ -159,11 +159,12 @@ impl World {
         Ok(())
     }
 
-    /// The rows of each false receipt whose shipment is listed as having equal parts.
+    /// The rows of each false receipt that may fill its dispatch, and whose shipment is listed as having equal parts.
     fn list_equal_part_keys(&self) -> Vec<RowKey> {
         let parts = self.fleet.list_equal_parts();
         let trucks = self.trucks.iter().filter(|truck| {
             truck.has_false_receipt
+                && self.may_fill_dispatch(truck)
                 && parts
                     .iter()
                     .any(|part| part.shipment == truck.name && part.site == truck.to)

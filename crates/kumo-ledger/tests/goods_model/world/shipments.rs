@@ -290,6 +290,19 @@ impl World {
         }
     }
 
+    /// Whether a second receipt of `truck` may make the parts of its dispatch add up exactly, which lists them instead of flagging their rows.
+    pub(super) fn may_fill_dispatch(&self, truck: &Truck) -> bool {
+        let parts = (self.trucks.iter()).filter(|other| other.dispatch == truck.dispatch);
+        let (item, _, quantity) = truck.lines[0];
+        let lines = parts
+            .flat_map(|part| &part.lines)
+            .filter(|line| line.0 == item);
+        let (sent, arrived) = lines.fold((0, 0), |sums, line| (sums.0 + line.1, sums.1 + line.2));
+        truck.is_part
+            && Addition::Parts.is_in(self.fleet.max_rules_version)
+            && [quantity, arrived].contains(&(sent - quantity))
+    }
+
     /// Reports a delivery again, or reports a delivered truck as returned.
     pub(super) fn write_false_receipt(&mut self) {
         let Some((index, mut truck)) = self.choose_truck(|truck| truck.delivery.is_some()) else {
