@@ -149,10 +149,68 @@ It ran no fault test, console test or real-process test. `.ci` is unchanged. A r
 
 ### After that review
 
-Nobody else has reviewed these.
+[The next review](#the-changes-since-81cd9f90) covers these.
 
 | Test | Change |
 | --- | --- |
 | The order's random histories | They also add each local write to a partial snapshot. |
 | `kumo demo` | It waits for the division that ends the protection's wait. It required exactly one division, and hung once in CI when an empty one followed. |
 | `kumo check` | A backup waits until every thread of its node has stopped. One run in CI ended with a missing file, probably from a rename on a busy disk. |
+
+## The changes since 81cd9f90
+
+The reviewer is a model that wrote none of these changes. It read the diff of each existing test, checker, model and benchmark default that lost or changed lines.
+It ran only the escrow and goods models, with their former checkers too. A row may stand for several tests with one change.
+
+### Weaker, and restored
+
+| Test | How | Repair |
+| --- | --- | --- |
+| The goods model: `check_shelves` | It now repeats parts that may fill their dispatch, but excused every repeated receipt of a listed shipment. A ledger that listed a part where it must flag the row would have passed. | The excuse also requires `may_fill_dispatch`, the condition under which the former model omitted that receipt. The default seeds pass. |
+
+Of the 4,000 seeds from 2000000000 on, only 2000003238 fails, also with the former checker: a stock row remains after two idle periods. That is not diagnosed.
+The seed 2000001365 of the previous review passes.
+
+### Weaker, and not restored
+
+| Test | How | The stricter form |
+| --- | --- | --- |
+| The escrow model: `forget_known_events` | After a count, it still excuses missing goods up to the quantity of lost outflows that lacked that count. It no longer finds a double spend within that quantity, and one outflow can excuse several such events. | It passes the default seeds, and fails the regression seeds. [The argument](../ledger/grants.md) for seed 4000782 matches the documented exception for goods that were never delivered. |
+| `kumo check`: the absence, which is newer than 81cd9f90 | It was the default for runs of 60 s. After violations, e28ce453 omitted it with short periods, and d7ff86e6 everywhere. The default run equals that of 81cd9f90, but this workload was withdrawn because it failed. Its one test has a single hub and 2 s of faults. | Not run. [All four runs of its author had violations](../codecs/step-codec.md#the-promise-check): a repeated `handoff.accept` that is not reversed, an undiagnosed retry, timeouts and stalls without a true cause. |
+| `record_load.py`: the courier (O8) | A bundle that is refused for its encryption is exported again with `--recipient`, unless the exporter lists the destination. O8 no longer finds that refusal for a member that the exporter does not know, which is a known issue. An error from `/v1/members` also counts as not listed. | Not run. A refusal for a listed member still fails. |
+| `kumo bench follow`: `--keys` | The default changed from client keys to issued keys, which take less traffic: 3.2 against 5.8 kbit/s on `starlink`, where the goal is 6. Batches had no keys, which is `--keys none`. | Not run. `--keys none` is the former workload. The figures for `field` and `bgan` have no counterpart with client keys, and are not comparable with those of 0.4.0. |
+
+### Obsolete by design
+
+| Test | Change | What covers the property |
+| --- | --- | --- |
+| `only_a_fast_merge_that_is_far_from_its_end_is_a_load` | Deleted with `LoadDetector` | The index no longer pauses. `check_postings` compares its traces with a replay. |
+| `orders.rs`: `send_bundle` | It names the recipient, which its offline exporter may not know. | `encrypted_bundles.rs` |
+| Console: the override in `jobs` | A supervisor approves it. | The same final assertion, and the tests of supervisors |
+
+### As strict
+
+| Test | Change |
+| --- | --- |
+| `kumo check`: `names_true_cause` | Only in the new runs with a budget, that camp may name it as a stall's cause. There, any text with "budget" passes for the whole run, even while the camp's upload stalls. No test runs that option. |
+| `kumo check`: the backup | It waits for stopped threads, and checks the same. |
+| `kumo demo` | Its wait for exactly one division was a race, not a check. It still requires each acknowledgement. |
+| `create_pruned_second_chain` and `wait_for_index_file` | They wait for the snapshot and the index run that their tests use. |
+| `run_limit_abort` | Its setup waits for the entry instead of a length, and asserts the answer. Its counts and limits are unchanged. |
+| `connect_as_device`, and three fault tests that parse a bundle | They export without encryption, with the same assertions. |
+| `data_format.rs` | Version 4 replaces 3, with one more interruption. |
+| Console: links and dates | They leave the home screen, and expect the same dates in the local format. |
+| The simulator's overload mode | One seed in eight has a slow view instead of no fault. The limits are unchanged. A step's changed row costs 1 µs with the new codec. |
+| `kumo bench return` and the probes | Above 150 camps each has its own site, and above 500 relays are sampled less often. Only the new mode across hosts omits the wait for idle devices. A probe's wait for a permit counts in its time. |
+| The verifier, fixtures and unit tests of the transport, replication, bundles and retries | They follow new interfaces or share their setup. |
+
+### Stricter
+
+| Test | Change |
+| --- | --- |
+| The goods model: `parts.rs` | A repetition that fills its dispatch is accepted only if its shipment was listed. A question that expired at a period's start counts as listed, and the model answers none. |
+| `check_postings` and the test of a posting's decoding | They also compare traces and the new encoder. |
+| The order's random histories | They also compare a partial snapshot after each local write. |
+| `kumo bench merge --tablet` | A device has 20% of a core instead of 50%. |
+| `amended_part_reopens_closed_shipment`, and the models' regression seeds | One open case and three more seeds must pass. |
+| The fuzz target `steps`, the example `seat_booking` and `.ci/run` | They add long keys, the guide's output and the alert rules. |
