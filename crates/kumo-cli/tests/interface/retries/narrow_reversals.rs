@@ -22,6 +22,13 @@ fn post_receipts(device: &TestNode, item: &str) {
     send_request(request.header("idempotency-key", item).body(lines)).expect_ok();
 }
 
+/// Adds a row `marker` that follows the retries of `device`, since `hub` has the expected quantities before those too.
+fn restart_hub(hub: &mut TestNode, device: &TestNode) {
+    device.write(build_receive("north", "marker", 1));
+    hub.start(&[]);
+    hub.wait_until_ready();
+}
+
 fn wait_for_quantities(hub: &TestNode, expected: Value) {
     wait_until("each write counts once", || {
         hub.get_quantities("?view=confirmed") == expected
@@ -48,9 +55,11 @@ fn the_retry_of_a_wiped_device_is_reversed_if_its_first_attempt_precedes_the_rai
     post_receipts(&device, "rice");
     assert_eq!(device.get_quantities("")["north/rice/"], 40);
     assert_retry_flag(&device, "rice");
-    hub.start(&[]);
-    hub.wait_until_ready();
-    wait_for_quantities(&hub, json!({"north/rice/": 20, "north/salt/": 300}));
+    restart_hub(&mut hub, &device);
+    wait_for_quantities(
+        &hub,
+        json!({"north/rice/": 20, "north/salt/": 300, "north/marker/": 1}),
+    );
 }
 
 #[test]
@@ -126,9 +135,11 @@ fn equal_movements_under_colliding_keys_are_not_reversed() {
     raise_rules(&hub, &device);
     let (_relay, first_position) = wipe_device_without_hub(&mut hub, &mut device);
     post_receipts(&device, "salt");
-    hub.start(&[]);
-    hub.wait_until_ready();
-    wait_for_quantities(&hub, json!({"north/rice/": 20, "north/salt/": 20}));
+    restart_hub(&mut hub, &device);
+    wait_for_quantities(
+        &hub,
+        json!({"north/rice/": 20, "north/salt/": 20, "north/marker/": 1}),
+    );
     // One pass handles every pair of the reload, in the order of their random logs.
     device.write_confirmed(&[json!({"type": "kv.delete", "key": "absent"})]);
     device.wait_for_same_view(&hub);
