@@ -214,3 +214,4 @@ The seed 2000001365 of the previous review passes.
 | `kumo bench merge --tablet` | A device has 20% of a core instead of 50%. |
 | `amended_part_reopens_closed_shipment`, and the models' regression seeds | One open case and three more seeds must pass. |
 | The fuzz target `steps`, the example `seat_booking` and `.ci/run` | They add long keys, the guide's output and the alert rules. |
+| Two tests in `narrow_reversals.rs`, which are newer than 81cd9f90 | They wait for a write that follows the retries. Before, the wait could end before the retries had merged. |
