@@ -7,3 +7,5 @@ One machine cannot answer that: the 15 hubs alone keep 30 cores busy, so any run
 
 The hubs are the subject, so the smallest cluster has 15 hubs of 4 cores, and 25 machines of 4 cores with six camps each. A camp has one process,
 and eight signed logs. Its uplink is emulated on its machine.
+
+After the changes below, does the return meet its goal with all 1,200 processes, and does a split heal within 60 s? Those processes need 75 machines of 4 cores.
