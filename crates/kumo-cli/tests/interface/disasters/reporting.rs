@@ -16,6 +16,10 @@ fn create_pruned_second_chain() -> [TestNode; 3] {
     hub.write_until_snapshot();
     restart_node(&mut pruned, "pruned", &[&hub.listen_address]);
     pruned.wait_for_same_view(&hub);
+    // After a step, a device builds its snapshot later than it shows the view.
+    wait_until("the device stores a snapshot", || {
+        get_status(&pruned)["snapshot_length"] != 0
+    });
     assert!(pruned.terminate());
     start_second_chain(&mut hub);
     [hub, returning, pruned]
