@@ -72,3 +72,8 @@ so the upload waited for it and ended after 33 s. The goal needs a relay of 6 s.
 It had waited with `min_confirmed_length`, which does not end a hub's [gathering](budget.md), and so managed 71 rounds in 25 s. It now waits for the entry.
 
 Field data has concurrent counts: a backlog of 90,000 operations reconciled 576 rows.
+
+## Against release 0.4.0
+
+Three alternating runs of 525b6a94 and of 98b94b5d on an idle machine are in [Performance](../../docs/performance.md#the-truck-merge-on-one-machine).
+A local write's p99 was worse in each: 77, 60 and 26 ms, against 13, 19 and 15. The machine waited 18, 20 and 7 s for its host's cores in those runs, and 3, 10 and 6 s in the others. That was not traced.
