@@ -215,3 +215,6 @@ The seed 2000001365 of the previous review passes.
 | `amended_part_reopens_closed_shipment`, and the models' regression seeds | One open case and three more seeds must pass. |
 | The fuzz target `steps`, the example `seat_booking` and `.ci/run` | They add long keys, the guide's output and the alert rules. |
 | Two tests in `narrow_reversals.rs`, which are newer than 81cd9f90 | They wait for a write that follows the retries. Before, the wait could end before the retries had merged. |
+
+Not reviewed: `the_installation_of_a_step_leaves_space_for_local_writes` began to fail once its link got a modeled step, because a full disk during decoding discarded that step. The product now keeps it.
+The test's setup is unchanged under the name `the_decoding_of_a_modeled_step_leaves_space_for_local_writes`, and the old name uses a link of twice the rate, which gets a plain step.

@@ -441,6 +441,7 @@ impl SnapshotManager {
         let problems = [
             self.candidates.describe_problem(&self.migration),
             self.installation.describe_problem(),
+            self.step_receiver.store().describe_problem(),
             self.outcome_repair.describe_problem(),
             self.migration.describe_problem(),
         ];

@@ -177,11 +177,21 @@ fn an_installation_leaves_space_for_local_writes() -> TestResult {
 
 #[test]
 fn the_installation_of_a_step_leaves_space_for_local_writes() -> TestResult {
+    check_step_on_full_disk(4_000_000, "is installed")
+}
+
+#[test]
+fn the_decoding_of_a_modeled_step_leaves_space_for_local_writes() -> TestResult {
+    check_step_on_full_disk(2_000_000, "is decoded")
+}
+
+/// `lane_rate` selects the step's encoding, and so the stage that finds the disk full.
+fn check_step_on_full_disk(lane_rate: u32, expected_problem: &str) -> TestResult {
     let mut config = create_config(1);
     config.snapshots.reserved_bytes = 3 << 20;
     let mut cluster = start_with_lagging_device(config)?;
     cluster.heal_network();
-    cluster.set_lane_rate(Some(2_000_000));
+    cluster.set_lane_rate(Some(lane_rate));
     cluster.set_view_delay(DEVICE, Duration::from_millis(50));
     let is_received = |cluster: &Cluster| {
         (get_status(cluster, DEVICE).snapshot_download)
@@ -202,7 +212,8 @@ fn the_installation_of_a_step_leaves_space_for_local_writes() -> TestResult {
     assert!(is_received(&cluster));
     let problems = get_status(&cluster, DEVICE).problems;
     assert!(
-        (problems.iter()).any(|problem| problem.contains("the view does not advance")),
+        (problems.iter()).any(|problem| problem.contains("the view does not advance")
+            && problem.contains(expected_problem)),
         "{problems:?}"
     );
     save_operations(&mut cluster, DEVICE, &[PUT])?;

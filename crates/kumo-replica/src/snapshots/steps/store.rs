@@ -23,6 +23,8 @@ use crate::{context::environment::Environment, snapshots::installation::VIEW_PAT
 const DIRECTORY: &str = "steps";
 /// One job decodes this many frames, which takes about 30 ms on a server.
 const JOB_FRAME_COUNT: usize = 32;
+/// How long decoding pauses on a full disk. It then starts again at the first frame.
+const FULL_DISK_DELAY: Duration = Duration::from_secs(16);
 /// How often a view is checked that has yet to reach the start of a step.
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// The size of a step is extrapolated from this [progress](StepFrame::read_progress) on.
@@ -79,6 +81,8 @@ struct ModeledFrames {
     /// The view's worker sets it.
     base: Option<Arc<OnceLock<ConfirmedCapture>>>,
     capture_at: Duration,
+    /// Why an earlier attempt to decode them could not store the result.
+    full_disk_cause: Option<String>,
 }
 
 impl ModeledFrames {
@@ -89,6 +93,7 @@ impl ModeledFrames {
             decoder: Some(Box::default()),
             base: None,
             capture_at: Duration::ZERO,
+            full_disk_cause: None,
         }
     }
 }
@@ -431,6 +436,20 @@ impl StepStore {
         Ok(())
     }
 
+    /// Describes why the first step cannot be decoded.
+    pub fn describe_problem(&self) -> Option<String> {
+        let cause = self
+            .pending
+            .front()?
+            .modeled
+            .as_ref()?
+            .full_disk_cause
+            .as_ref()?;
+        Some(format!(
+            "{cause}; the view does not advance until a step is decoded, which is retried"
+        ))
+    }
+
     /// Takes the result of a decoding job, unless its step was dropped.
     pub fn finish_decoding(
         &mut self,
@@ -441,6 +460,19 @@ impl StepStore {
         let Some(step) = self.pending.iter_mut().find(|step| step.serial == serial) else {
             return Ok(());
         };
+        // The step is kept: checkpoints or a snapshot would need more space, and another download.
+        if let (Err(error), Some(modeled)) = (&result, &mut step.modeled)
+            && error.is_disk_full()
+        {
+            tracing::warn!("cannot decode a step, which will be retried: {error}");
+            *modeled = ModeledFrames {
+                capture_at: env.now() + FULL_DISK_DELAY,
+                full_disk_cause: Some(error.describe_cause()),
+                ..ModeledFrames::new(modeled.frames.clone())
+            };
+            env.wake_at(modeled.capture_at);
+            return Ok(());
+        }
         match (result?, &mut step.modeled) {
             (Some(decoder), Some(modeled)) => modeled.decoder = Some(decoder),
             (_, modeled) => {
